@@ -7,7 +7,6 @@ import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
 
@@ -15,7 +14,7 @@ import pytest
 
 from local_cluster import BINARY, TIMEOUT_S, start_cluster, wait_until
 from lock_helpers import LockProcess, run_local_call
-from mount_helpers import MIB, create_directory, map_without_descriptor
+from mount_helpers import MIB, create_directory
 from s3_helpers import BUCKET, list_keys
 from test_local_files import put_from_pipe
 from test_mount_asynchronous_io import CURRENT_POSITION, IORING_OP_READ, run_io_uring
@@ -157,64 +156,6 @@ def test_sendfile_at_the_end_of_a_replaced_file_fails(directory):
         directory.write_remote("file", b"longer")
         wait_until(lambda: run_local_call("pread", file.fileno(), 9, 3) == "ESTALE", "`ESTALE`")
         check_equal(run_local_call("sendfile", output.fileno(), file.fileno(), 3, 9), "ESTALE")
-
-
-@expect_failure(reason="a rename commits the holder's files before the index can refuse it")
-def test_refused_rename_commits_no_file_of_a_lock_holder(directory):
-    directory.write_remote("data", b"old")
-    for name in "locks", "staging":
-        (directory / name).mkdir()
-    with open(directory / "locks/job", "wb") as lock, open(directory / "data", "wb", 0) as data:
-        fcntl.flock(lock, fcntl.LOCK_EX)
-        data.write(b"half")
-        assert run_local_call("rename", directory / "staging", directory / "locks") == "ENOTEMPTY"
-        check_equal(directory.read_remote("data"), b"old")
-
-
-@pytest.fixture
-def failed_mapping_path(cluster, prefix, tmp_path, request):
-    """Yield a lock and the path of a file whose mapped stores under it exceed the quota."""
-    cluster.run("volume", "create", prefix)
-    for name in "file", "file-journal", "lock":
-        cluster.run("put", "-", f"/{prefix}/{name}", input=bytes(2000))
-    cluster.run("volume", "quota", prefix, 1000)
-    path = tmp_path / "mount" / prefix / "file"
-    with ExitStack() as stack:
-        stack.enter_context(cluster.start_mount(tmp_path / "mount"))
-        lock = stack.enter_context(open(path.with_name(request.param)))
-        fcntl.flock(lock, fcntl.LOCK_EX)
-        descriptor = os.open(path, os.O_RDWR)
-        stack.callback(run_local_call, "close", descriptor)
-        stack.enter_context(map_without_descriptor(descriptor, 1))[0] = b"S"
-        yield lock, path
-
-
-def try_unlock(lock):
-    return run_local_call("set_lock", lock.fileno(), "flock", "UN")
-
-
-@expect_failure(reason="the removal of a journal commits the locked file, and takes its error")
-@pytest.mark.parametrize("failed_mapping_path", ["file"], indirect=True)
-def test_unlock_reports_lost_stores_after_the_removal_of_a_journal(failed_mapping_path):
-    lock, path = failed_mapping_path
-    for _ in range(3):
-        run_local_call("unlink", path.with_name("file-journal"))
-    check_equal(try_unlock(lock), "EDQUOT")
-
-
-@expect_failure(reason="the error of the mapping ends the release before the commit")
-@pytest.mark.parametrize("failed_mapping_path", ["lock"], indirect=True)
-def test_write_after_lost_stores_does_not_follow_the_unlock(cluster, prefix, failed_mapping_path):
-    lock, path = failed_mapping_path
-    # The child closes its copy of the descriptor, and ignores the failed commit.
-    subprocess.run(["true"], check=True)
-    cluster.run("volume", "quota", prefix, "1GiB")
-    descriptor = os.open(path, os.O_WRONLY)
-    os.write(descriptor, b"new")
-    assert try_unlock(lock) == "EDQUOT"
-    expected = cluster.run("cat", f"/{prefix}/file").stdout
-    run_local_call("close", descriptor)
-    check_equal(cluster.run("cat", f"/{prefix}/file").stdout[:3], expected[:3])
 
 
 @expect_failure(reason="`/proc` hides the descriptors of another user")

@@ -4,9 +4,11 @@ import os
 import time
 from contextlib import ExitStack
 
+import pytest
+
 from local_cluster import pause_processes, start_cluster
 from lock_helpers import LockProcess
-from mount_helpers import wait_for_request
+from mount_helpers import create_directory, find_watchdog, wait_for_request
 
 # A call that is still running after this time has passed its lookups, unless the machine is busy.
 BLOCKED_DURATION_S = 0.5
@@ -46,6 +48,36 @@ def test_change_of_a_killed_caller_precedes_later_calls(tmp_path):
         contents = [cluster.run("cat", f"/data/{it}/file", check=False).stdout for it in paths]
         is_executable = os.access(paths["chmod"], os.X_OK)
         assert (contents[:2], jobs["chmod"].receive_result()) == ([b"new"] * 2, is_executable)
+
+
+@pytest.mark.parametrize("call", [("unlink", "lock"), ("rename", "lock", "other-lock")])
+def test_removal_of_a_lock_file_follows_the_rename_of_a_killed_caller(
+    cluster, prefix, tmp_path, call
+):
+    directory = create_directory(cluster, tmp_path / "mount", prefix)
+    directory.write_remote("upload/file", b"a")
+    with ExitStack() as stack:
+        daemon = stack.enter_context(cluster.start_mount(tmp_path / "mount"))
+        producer, holder, mover, remover = (stack.enter_context(LockProcess()) for _ in range(4))
+        locks = [holder.open_file(directory / name) for name in ("lock", "other-lock")]
+        for lock in locks:
+            assert holder.run_call("set_lock", lock, "flock", "EX") is None
+        upload = producer.open_file(directory / "upload/file")
+        assert producer.run_call("store_mapped_byte", upload, b"b") is None
+        calls = {mover: ("rename", "upload", "data"), remover: call}
+        # The first rename then waits for the writeback of the mapping.
+        with pause_processes([find_watchdog(daemon)]):
+            for caller, (function, *names) in calls.items():
+                caller.start_call(function, *(str(directory / name) for name in names))
+                wait_for_request(caller)
+                assert not caller.has_result(BLOCKED_DURATION_S)
+                caller.kill()
+                caller.wait()
+            assert directory.has_remote("lock")
+        # This waits for both changes, so neither may wait for itself.
+        assert holder.run_call("set_lock", locks[0], "flock", "UN") is None
+        assert not directory.has_remote("lock")
+        assert directory.read_remote("data/file") == b"b"
 
 
 def test_killed_change_of_a_directorys_mode_blocks_no_read_below_it(tmp_path):

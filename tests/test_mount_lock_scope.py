@@ -67,6 +67,21 @@ def test_refused_rmdir_commits_no_file_of_a_lock_holder(directory):
         assert directory.read_remote("data") == b"old"
 
 
+@pytest.mark.parametrize("names", [("staging", "locks"), ("locks", "staging")])
+def test_refused_rename_commits_no_file_of_a_lock_holder(directory, names):
+    for name in "data", "staging/entry":
+        directory.write_remote(name, b"old")
+    (directory / "locks").mkdir()
+    with open(directory / "locks/job", "wb") as lock, open(directory / "data", "wb", 0) as data:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        data.write(b"half")
+        assert run_local_call("rename", *(directory / name for name in names)) == "ENOTEMPTY"
+        assert directory.read_remote("data") == b"old"
+        (directory / "staging/entry").unlink()
+        os.rename(directory / "locks", directory / "staging")
+        assert directory.read_remote("data") == b"half"
+
+
 def test_release_commits_the_holders_mapping_of_another_file(directory, second_directory):
     directory.write_remote("data", b"a")
     with open(directory / "lock", "wb") as lock, open(directory / "data", "r+b") as data:

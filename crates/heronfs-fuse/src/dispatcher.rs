@@ -6,6 +6,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use fuser::{Errno, Request, RequestId};
+use heronfs_proto::BootTime;
 use parking_lot::Mutex;
 use rustix::process::Signal;
 use tokio::runtime::Handle;
@@ -200,7 +201,7 @@ impl Dispatcher {
                 result = &mut operation => reply.send_result(result),
                 () = policy.wait_for_signal(thread_id, &interrupt) => {
                     let _change_guard = precedes_releases
-                        .then(|| file_system.interrupted_changes.register_operation(()));
+                        .then(|| file_system.interrupted_changes.register_operation(BootTime::now()));
                     let register = |it| file_system.interrupted_targets.register_operation(it);
                     let _target_guards = Vec::from_iter(targets.into_iter().map(register));
                     reply.send_result(Err(Errno::EINTR));

@@ -46,7 +46,7 @@ pub(crate) struct KernelCache {
     pub writeback_count: usize,
     /// An error that has lost a mapping's stores, and that its process may not see, until a rename reports it.
     pub rename_error: Option<Errno>,
-    /// The last such error and its time, until the release of an exclusive lock reports it.
+    /// The last such error and its time. It concerns each exclusive lock that was granted earlier.
     unlock_error: Option<(Errno, BootTime)>,
     /// The end of the last lease on the pages that was not renewed in time.
     pub expired_at: BootTime,
@@ -190,14 +190,8 @@ impl InodeState {
         error.map_or(Ok(()), Err)
     }
 
-    /// Like [`Self::check_unlock_error`], but fails only once.
-    pub(crate) fn take_unlock_error(&mut self, start: BootTime) -> Result<()> {
-        let result = self.check_unlock_error(start);
-        self.kernel_cache.unlock_error = None;
-        result
-    }
-
-    /// Fails if a mapping that may still exist has lost stores at `start` or later.
+    /// Fails if a mapping that may still exist has lost stores at `start` or later. The error stays,
+    /// because the call of another process can get here before the holder's unlock.
     pub(crate) fn check_unlock_error(&self, start: BootTime) -> Result<()> {
         match self.kernel_cache.unlock_error {
             Some((errno, time)) if time >= start && self.has_failed_mapping() => Err(errno),

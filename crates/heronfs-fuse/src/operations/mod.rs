@@ -61,8 +61,8 @@ pub(crate) struct FileSystem {
     pub session_threads: SessionThreads,
     /// Set before the session starts.
     pub unmount_watch: OnceLock<UnmountWatch>,
-    /// The changes that continue after their killed callers have received `EINTR`.
-    pub interrupted_changes: RunningOperations<()>,
+    /// The changes that continue after their killed callers have received `EINTR`, by the time of that.
+    pub interrupted_changes: RunningOperations<BootTime>,
     /// Those of them that have a target.
     pub interrupted_targets: RunningOperations<ChangeTarget>,
     /// By handle ID, until their replies.

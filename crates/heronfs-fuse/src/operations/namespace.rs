@@ -76,7 +76,7 @@ impl FileSystem {
         let (location, path) = &self.resolve_mutable_name(&name)?;
         // A directory that can be removed contains no lock file.
         if mode != RemoveMode::EmptyDirectory {
-            self.commit_holders_files(location).await?;
+            self.commit_holders_files(location, BootTime::now()).await?;
         }
         // Another client may have stored the name of a new file too, so the index is always asked.
         let has_new_file = self.lock_inodes().find_new_file(location).is_some();
@@ -114,8 +114,19 @@ impl FileSystem {
         if source == destination {
             return Ok(());
         }
-        self.commit_holders_files(source).await?;
-        self.commit_holders_files(destination).await?;
+        let started_at = BootTime::now();
+        let replaced = self.lock_inodes().find_by_name(destination);
+        match replaced.filter(|inode| inode.is_directory()) {
+            // A refused rename must commit no unfinished file, and an empty directory has no lock file.
+            Some(directory) if Box::pin(self.has_entries(&directory, destination_path)).await? => {
+                // The index reports a missing source first.
+                Box::pin(self.client.stat(source_path)).await.map_err(translate_error)?;
+                return Err(Errno::ENOTEMPTY);
+            }
+            Some(_) => {}
+            None => self.commit_holders_files(destination, started_at).await?,
+        }
+        self.commit_holders_files(source, started_at).await?;
         // The new name must have the content that the program has written.
         for inode in &[self.list_inodes_at(source), self.list_changing_descendants(source)].concat()
         {
@@ -142,6 +153,17 @@ impl FileSystem {
             inode.lock_state().advance_change_time();
         }
         Ok(())
+    }
+
+    /// Returns whether `directory`, which is at `path`, has a saved entry or a new file.
+    async fn has_entries(&self, directory: &Inode, path: &RemotePath) -> Result<bool> {
+        if !self.lock_inodes().list_new_files(directory.number).is_empty() {
+            return Ok(true);
+        }
+        match self.client.list_page(path, false, None).await {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
+            result => Ok(!result.map_err(translate_error)?.items.is_empty()),
+        }
     }
 
     /// Returns the files below the directory at `location` that have a writer or a draft.

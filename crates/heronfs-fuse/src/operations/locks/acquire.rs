@@ -345,7 +345,7 @@ impl FileSystem {
                 inode.lock_state().record_grant(lock, had_lock);
             }
             if lock.mode == LockMode::Exclusive {
-                self.start_fence(inode, node_lock, lock);
+                self.start_fence(&reference.file, inode, node_lock, lock);
             }
         }
         let table = &mut self.locks.lock().table;
@@ -365,7 +365,7 @@ impl FileSystem {
         if node_lock.mode() != Some(LockMode::Exclusive) {
             return Ok(());
         }
-        self.interrupted_changes.wait_for_operations(&()).await;
+        self.wait_for_killed_callers(BootTime::now()).await;
         self.client.settle_requests(node_lock.volume()).await.map_err(Refusal::Index)
     }
 

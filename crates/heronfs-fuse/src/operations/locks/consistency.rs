@@ -226,7 +226,8 @@ impl FileSystem {
         }
     }
 
-    /// Commits what was written to `inode` under `node_lock`.
+    /// Commits what was written to `inode` under `node_lock`. Also fails if a mapping has lost stores
+    /// since an exclusive grant.
     pub(super) async fn commit_locked_writes(
         &self,
         inode: &Arc<Inode>,
@@ -234,8 +235,12 @@ impl FileSystem {
     ) -> Result<()> {
         self.write_back_pages(inode).await;
         self.commit_if(inode, |state| has_locked_changes(state, node_lock.mode())).await?;
-        match node_lock.mode() {
-            Some(LockMode::Exclusive) => inode.lock_state().take_unlock_error(BootTime::ZERO),
+        let granted_at =
+            self.find_locked_file(&node_lock.into()).and_then(|it| *it.granted_at.lock());
+        match (node_lock.mode(), granted_at) {
+            (Some(LockMode::Exclusive), Some(start)) => {
+                inode.lock_state().check_unlock_error(start)
+            }
             _ => Ok(()),
         }
     }

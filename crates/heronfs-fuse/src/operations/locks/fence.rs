@@ -12,7 +12,7 @@ use heronfs_proto::index::IndexError;
 
 use super::holders::{Holders, Relation};
 use super::outage::is_outage;
-use super::{FileSystem, MountLocks, get_lock_target};
+use super::{FileSystem, LockedFile, MountLocks, get_lock_target};
 use crate::errno::{Result, translate_error};
 use crate::inode::{Inode, InodeState};
 use crate::inode_table::Location;
@@ -39,6 +39,14 @@ fn is_changed_since(state: &InodeState, start: BootTime) -> bool {
     })
 }
 
+/// A lost lock also fails the changes of unrelated processes.
+fn find_relation_for_commit(holders: &Holders, inode: &Inode) -> Relation {
+    match holders.node_lock.is_lost() {
+        true => Relation::Holder,
+        false => holders.find_file_relation(inode),
+    }
+}
+
 impl MountLocks {
     pub(super) fn has_unused_fence(&self, target: &LockTarget) -> bool {
         self.fences.contains_key(target) && !self.table.has_exclusive_lock(target)
@@ -47,7 +55,13 @@ impl MountLocks {
 
 impl FileSystem {
     /// Accompanies the grant of the exclusive `lock` through `inode`.
-    pub(super) fn start_fence(&self, inode: &Inode, node_lock: &Arc<NodeLock>, lock: &Lock) {
+    pub(super) fn start_fence(
+        &self,
+        file: &LockedFile,
+        inode: &Inode,
+        node_lock: &Arc<NodeLock>,
+        lock: &Lock,
+    ) {
         let (target, opener_id) = {
             let state = inode.lock_state();
             let opener_id = state.handles.get(&lock.handle_id).map(|handle| handle.opener_id);
@@ -70,6 +84,7 @@ impl FileSystem {
             volume_fence: VolumeFence::new(node_lock.clone()),
             reported_loss: None,
         });
+        *file.granted_at.lock() = Some(fence.holders.granted_at);
         fence.holders.process_ids.extend(opener_id.into_iter().chain([lock.process_id]));
         fence.holders.ancestor_ids.extend(ancestor_ids.into_iter().flatten());
         if !is_known {
@@ -162,8 +177,13 @@ impl FileSystem {
         tracing::error!(path, ?process_ids, %error, "{message}");
     }
 
+    /// Waits for the changes whose callers have received `EINTR` before `end`.
+    pub(super) async fn wait_for_killed_callers(&self, end: BootTime) {
+        self.interrupted_changes.wait_for_matching_operations(|&time| time < end).await;
+    }
+
     /// Follows the release of the last exclusive lock on `target`, and precedes the commit of that
-    /// file and every later grant. The caller must have locked [`super::LockedFile::index_lock`].
+    /// file and every later grant. The caller must have locked [`LockedFile::index_lock`].
     pub(super) async fn finish_fence(&self, target: &LockTarget) -> Result<()> {
         let holders = {
             let locks = self.locks.lock();
@@ -172,8 +192,8 @@ impl FileSystem {
                 None => return Ok(()),
             }
         };
-        self.interrupted_changes.wait_for_operations(&()).await;
-        let result = Box::pin(self.commit_other_files(&holders, true)).await;
+        self.wait_for_killed_callers(BootTime::now()).await;
+        let result = Box::pin(self.commit_other_files(&holders)).await;
         let fence = self.locks.lock().fences.remove(target).expect("the caller excludes removals");
         fence.volume_fence.remove().await;
         result
@@ -181,34 +201,44 @@ impl FileSystem {
 
     /// Precedes the removal or the rename of the entry at `location`. That passes the exclusive locks at
     /// or below it on, because the next holder locks another file of that path.
+    ///
+    /// `started_at` is the start of the request. If its caller is killed later, the request so waits
+    /// neither for itself nor for one that waits for it.
     pub(in crate::operations) async fn commit_holders_files(
         &self,
         location: &Location,
+        started_at: BootTime,
     ) -> Result<()> {
         let Some(inode) = self.lock_inodes().find_by_name(location) else { return Ok(()) };
-        let target = get_lock_target(&inode, &inode.lock_state());
+        if self.list_holders_below(&inode).is_empty() {
+            return Ok(());
+        }
+        Box::pin(self.wait_for_killed_callers(started_at)).await;
+        // In an outage only this call fails, and not the drafts.
+        Box::pin(self.client.probe_index_log(&inode.volume)).await.map_err(translate_error)?;
+        for holders in &self.list_holders_below(&inode) {
+            Box::pin(self.commit_other_files(holders)).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the holders of the exclusive locks on `inode` and on its descendants.
+    fn list_holders_below(&self, inode: &Inode) -> Vec<Holders> {
+        let target = get_lock_target(inode, &inode.lock_state());
         let mut all_holders = self.list_holders(|it| *it.volume() == inode.volume);
         all_holders.retain(|holders| {
             let inodes = self.list_locked_inodes(&holders.node_lock);
             LockTarget::from(&*holders.node_lock) == target
                 || inodes.iter().any(|it| self.lock_inodes().is_below(it.number, inode.number))
         });
-        if all_holders.is_empty() {
-            return Ok(());
-        }
-        // In an outage only this call fails, and not the drafts.
-        Box::pin(self.client.probe_index_log(&inode.volume)).await.map_err(translate_error)?;
-        for holders in &all_holders {
-            Box::pin(self.commit_other_files(holders, false)).await?;
-        }
-        Ok(())
+        all_holders
     }
 
     /// Commits what `holders` have written to other files.
     ///
     /// The locked file follows those whose drafts began earlier, and precedes the others. A database
     /// is so never saved without its journal, nor a journal emptied before its rollback is saved.
-    async fn commit_other_files(&self, holders: &Holders, is_release: bool) -> Result<()> {
+    async fn commit_other_files(&self, holders: &Holders) -> Result<()> {
         let Holders { node_lock, granted_at, .. } = holders;
         let validation = self.validate_fence(node_lock).await;
         let target = LockTarget::from(&**node_lock);
@@ -220,8 +250,7 @@ impl FileSystem {
             let is_changed = is_changed_since(&inode.lock_state(), *granted_at);
             is_changed && own_start.is_some() && get_start(inode) > own_start
         });
-        let commits =
-            earlier.iter().map(|inode| self.commit_other_file(inode, holders, false, is_release));
+        let commits = earlier.iter().map(|inode| self.commit_other_file(inode, holders, false));
         let mut results = join_all(commits).await;
         let mut own_result = validation;
         if has_general_failure(&results) {
@@ -233,8 +262,7 @@ impl FileSystem {
             results.push(own_result);
         }
         let must_fail = has_general_failure(&results);
-        let commits =
-            later.iter().map(|inode| self.commit_other_file(inode, holders, must_fail, is_release));
+        let commits = later.iter().map(|inode| self.commit_other_file(inode, holders, must_fail));
         results.extend(join_all(commits).await);
         // SQLite would take the conflict of another file for the failure of a committed transaction.
         results
@@ -243,29 +271,34 @@ impl FileSystem {
             .fold(own_result, Result::and)
     }
 
-    /// Commits the changes of `holders` to `inode`, unless they `must_fail`. A lost lock also fails
-    /// those of unrelated processes.
+    /// Commits the changes of `holders` to `inode`, unless they `must_fail`. Also fails if their
+    /// mapping has lost stores since the grant.
     async fn commit_other_file(
         &self,
         inode: &Arc<Inode>,
         holders: &Holders,
         must_fail: bool,
-        is_release: bool,
+    ) -> Result<()> {
+        if find_relation_for_commit(holders, inode) < Relation::Holder {
+            return self.commit_other_draft(inode, holders, must_fail, false).await;
+        }
+        self.write_back_pages(inode).await;
+        let result = self.commit_other_draft(inode, holders, must_fail, true).await;
+        match has_general_failure(&[result]) {
+            true => result,
+            false => inode.lock_state().check_unlock_error(holders.granted_at).and(result),
+        }
+    }
+
+    /// The part of [`Self::commit_other_file`] that follows the writeback of a holder's mapping.
+    async fn commit_other_draft(
+        &self,
+        inode: &Arc<Inode>,
+        holders: &Holders,
+        must_fail: bool,
+        is_holders_file: bool,
     ) -> Result<()> {
         let Holders { node_lock, granted_at, .. } = holders;
-        let find_relation = || match node_lock.is_lost() {
-            true => Relation::Holder,
-            false => holders.find_file_relation(inode),
-        };
-        let is_holders_file = find_relation() == Relation::Holder;
-        if is_holders_file {
-            self.write_back_pages(inode).await;
-            // The error stays for the release, because another process's call can get here first.
-            match is_release {
-                true => inode.lock_state().take_unlock_error(*granted_at)?,
-                false => inode.lock_state().check_unlock_error(*granted_at)?,
-            }
-        }
         // A holder may have been killed in the `close` of what it wrote before the grant.
         let may_be_committing = is_holders_file && inode.lock_state().draft.is_some();
         if !may_be_committing && !is_changed_since(&inode.lock_state(), *granted_at) {
@@ -276,7 +309,11 @@ impl FileSystem {
             return Ok(());
         }
         // A commit would publish the partial file of another job.
-        let relation = if is_holders_file { Relation::Holder } else { find_relation() };
+        let relation = if is_holders_file {
+            Relation::Holder
+        } else {
+            find_relation_for_commit(holders, inode)
+        };
         if relation < Relation::Holder {
             if let Some(draft) = &mut locked.lock_state().draft {
                 draft.has_outlasted_lock |= relation == Relation::Ancestor;

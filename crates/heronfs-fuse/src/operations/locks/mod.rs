@@ -21,6 +21,7 @@ use std::sync::Arc;
 
 use fuser::LockOwner;
 use heronfs_client::NodeLock;
+use heronfs_proto::BootTime;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -43,6 +44,8 @@ struct LockedFile {
     index_lock: tokio::sync::Mutex<Option<Arc<NodeLock>>>,
     /// The index lock, from its grant until its release or loss. Each commit of the node requires it.
     required_lock: Mutex<Option<Arc<NodeLock>>>,
+    /// The first exclusive grant of the last fence, until the commit of the node at its release.
+    granted_at: Mutex<Option<BootTime>>,
     /// Notified after a lock in the table was removed or weakened.
     released: Notify,
     /// Held by the one task that delays a release.

@@ -105,6 +105,7 @@ impl FileSystem {
         for inode in self.list_locked_inodes(node_lock) {
             result = result.and(self.commit_locked_writes(&inode, node_lock).await);
         }
+        *reference.file.granted_at.lock() = None;
         if !keeps_lock {
             *reference.file.required_lock.lock() = None;
             // A commit that has started meanwhile still requires the lock.
