@@ -16,6 +16,8 @@ use crate::{CallId, CallSet, Group, Lookup, Output, PendingCall, Procedure, Rout
 const CALL_TIMEOUT: Duration = Duration::from_secs(6);
 /// The same for a relay. It includes the wait for a handshake, which is as long at the next seed.
 const RELAY_CALL_TIMEOUT: Duration = Duration::from_secs(15);
+/// A relay gives up at most this long before the call, which can then ask a voter for the reason.
+const MAX_RELAY_MARGIN: Duration = Duration::from_millis(250);
 /// The status of blobs is polled over a new connection, and each hedge opens another.
 const MIN_POLL_HEDGE_DELAY: Duration = Duration::from_millis(100);
 /// Without a voter after this long, the root group is asked whether the volume exists.
@@ -159,6 +161,8 @@ impl IndexCall {
             (IndexRequest::Query { query, consistency }, caller)
                 if is_relay || caller.is_some() =>
             {
+                let margin = (timeout / 8).min(MAX_RELAY_MARGIN);
+                let timeout = if is_relay { timeout - margin } else { timeout };
                 let query = GroupQuery { group, query, consistency, timeout };
                 match caller {
                     Some(caller) => Request::DelegatedQuery { caller, query },

@@ -416,6 +416,26 @@ fn new_client_needs_one_connection_and_at_most_three_if_every_peer_is_slow() {
 }
 
 #[test]
+fn relayed_query_with_a_short_timeout_fails_with_the_reason_of_a_voter() {
+    let (ring, mut driver) = (RingModel::new(400), ScriptedDriver::default());
+    let (router, timeout) = (create_client_router(&ring, 3), Duration::from_secs(2));
+    let call = IndexCall::new(driver.now, &router, Group::Root, build_query(), timeout);
+    let (outcome, _) = run_with_delays(&mut driver, call, |target, request| {
+        router.set_connection_state(target.address, ConnectionState::Accepted);
+        let (delay, response) = match request {
+            Request::RelayQuery(query) => (query.timeout, Response::Failed(String::new())),
+            Request::Index { .. } => {
+                (Duration::ZERO, Response::Index(IndexError::Unavailable("conflict".into()).into()))
+            }
+            _ => return ring.answer_with_relay(&mut BTreeMap::new(), target, request),
+        };
+        Some((delay + ROUND_TRIP, Ok(response)))
+    });
+    let error = outcome.unwrap_err().to_string();
+    assert!(error.contains("conflict"), "{error}");
+}
+
+#[test]
 fn host_peer_relays_first_and_its_loss_delays_one_query() {
     let (mut ring, mut driver) = (RingModel::new(400), ScriptedDriver::default());
     let (router, host_peer) = (create_client_router(&ring, 1), build_contact(77));
