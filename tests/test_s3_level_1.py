@@ -161,3 +161,10 @@ def test_deleted_marker_stays_deleted(s3, cluster, prefix):
 @needs_level_2(raises=ClientError)
 def test_undelete_restores_a_marker_that_was_deleted_before_its_files(s3, cluster, prefix):
     test_s3_undelete.test_undelete_restores_a_directory_marker(s3, cluster, prefix, ["", "file"])
+
+
+@needs_level_2(raises=AssertionError)
+def test_undelete_omits_a_marker_that_was_created_after_its_time(s3, cluster, prefix):
+    test_s3_undelete.test_undelete_restores_only_a_marker_that_was_created_before_its_time(
+        s3, cluster, prefix, ["file", ""], is_later=True
+    )

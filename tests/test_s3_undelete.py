@@ -33,6 +33,25 @@ def test_undelete_omits_a_marker_that_was_deleted_before_its_time(s3, cluster, d
     assert list_keys(s3, prefix) == [f"{prefix}/tree/file"]
 
 
+@pytest.mark.parametrize("is_later", [False, True], ids=["earlier", "later"])
+@pytest.mark.parametrize("names", [["file", ""], ["", "file"]], ids=["last", "first"])
+def test_undelete_restores_only_a_marker_that_was_created_before_its_time(
+    s3, cluster, prefix, names, is_later
+):
+    root = f"/{BUCKET}/{prefix}"
+    for name in ["file", "clock"] if is_later else ["file", "", "clock"]:
+        s3.put_object(Bucket=BUCKET, Key=f"{prefix}/{name}")
+    s3.delete_object(Bucket=BUCKET, Key=f"{prefix}/clock")
+    record = cluster.run("undelete", "--dry-run", "--json", f"{root}/clock").stdout
+    for run in ["1", "2"]:
+        s3.put_object(Bucket=BUCKET, Key=f"{prefix}/", Metadata={"run": run})
+    for name in names:
+        s3.delete_object(Bucket=BUCKET, Key=f"{prefix}/{name}")
+    cluster.run("undelete", "-r", root, "--at", json.loads(record)["time"])
+    expected_names = ["clock", "file"] if is_later else ["", "clock", "file"]
+    assert list_keys(s3, prefix) == [f"{prefix}/{name}" for name in expected_names]
+
+
 @pytest.mark.xfail(strict=True, raises=ClientError, reason="only removed directories are retained")
 def test_undelete_restores_the_marker_of_a_directory_that_stays(s3, cluster, prefix):
     put_tree_and_delete(s3, prefix, [""])

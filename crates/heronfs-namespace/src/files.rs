@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use heronfs_proto::PeerId;
 use heronfs_proto::index::{
     Attributes, BlobExtent, CONTENT_TIME_KEY, Condition, Content, Destination, Entry, EntryKind,
-    IndexError, KEPT_DIRECTORY_KEY, MOVE_TIME_KEY, NodeHistory, RetirementCause, UnixTime,
-    VersionId, is_index_key,
+    IndexError, KEPT_DIRECTORY_KEY, MARKER_CREATION_TIME_KEY, MOVE_TIME_KEY, NodeHistory,
+    RetirementCause, UnixTime, VersionId, is_index_key,
 };
 use heronfs_proto::path::{MAX_PATH_BYTES, VolumePath};
 
@@ -159,6 +159,10 @@ impl WritableState<'_> {
                 // Feature level 1 left its metadata in the directory of a deleted marker.
                 if self.is_level_2_request && node.entry.is_implicit() {
                     node.entry.metadata.retain(|key, _| is_index_key(key));
+                }
+                if self.is_level_2_request && sets_metadata && node.entry.is_plain_directory() {
+                    let time = self.header.wall_time.0.to_string();
+                    node.entry.metadata.insert(MARKER_CREATION_TIME_KEY.to_owned(), time);
                 }
                 self.set_implicit(&mut node.entry, false);
                 self.update_node(&location, node, attributes)

@@ -22,10 +22,13 @@ pub const CONTENT_TIME_KEY: &str = "heronfs-content-time";
 /// From feature level 2, this metadata key has the time at which the S3 marker of an implicit directory
 /// was deleted. The directory keeps the marker's metadata until it is created again.
 pub const MARKER_REMOVAL_TIME_KEY: &str = "heronfs-marker-removed";
+/// From feature level 2, the index sets this metadata key to the time at which an existing directory
+/// last became an S3 marker, and keeps it when the metadata is replaced.
+pub const MARKER_CREATION_TIME_KEY: &str = "heronfs-marker-created";
 
 /// Returns whether the index itself sets the metadata `key` of a directory.
 pub fn is_index_key(key: &str) -> bool {
-    [MOVE_TIME_KEY, KEPT_DIRECTORY_KEY].contains(&key)
+    [MOVE_TIME_KEY, KEPT_DIRECTORY_KEY, MARKER_CREATION_TIME_KEY].contains(&key)
 }
 
 /// Identifies a file, a symbolic link or a directory within a volume, like an inode number.
@@ -112,7 +115,12 @@ impl Entry {
     /// Returns the time of the last rename of this directory, at which every path below it got its
     /// content. Unlike [`Self::changed`], it does not advance with the directory's entries.
     pub fn moved(&self) -> Option<UnixTime> {
-        self.metadata.get(MOVE_TIME_KEY)?.parse().ok().map(UnixTime)
+        self.get_metadata_time(MOVE_TIME_KEY)
+    }
+
+    /// Returns the time that the index has stored under the metadata `key`.
+    pub fn get_metadata_time(&self, key: &str) -> Option<UnixTime> {
+        self.metadata.get(key)?.parse().ok().map(UnixTime)
     }
 
     /// Returns whether a client has set metadata, as an S3 marker has.

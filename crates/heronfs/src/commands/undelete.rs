@@ -11,8 +11,9 @@ use clap::Args;
 use futures::{StreamExt, TryStreamExt, stream};
 use heronfs_client::{Client, Error, ErrorKind, WriteOptions};
 use heronfs_proto::index::{
-    Attributes, Condition, Entry, IndexError, IndexRequest, MARKER_REMOVAL_TIME_KEY, NodeHistory,
-    NodeState, RetiredEntry, UnixTime, UploadRequest, VersionId,
+    Attributes, Condition, Entry, IndexError, IndexRequest, MARKER_CREATION_TIME_KEY,
+    MARKER_REMOVAL_TIME_KEY, NodeHistory, NodeState, RetiredEntry, UnixTime, UploadRequest,
+    VersionId,
 };
 use heronfs_proto::path::RemotePath;
 use serde_json::json;
@@ -141,13 +142,26 @@ fn print_omitted_journals(remote: &RemotePath, journals: Vec<RetiredEntry>) {
 /// The delete of an S3 marker leaves an implicit `directory` if that has entries. Makes it the marker
 /// again if the time of that delete `is_selected`, and otherwise drops the marker's metadata.
 fn restore_marker(directory: &mut Entry, is_selected: impl Fn(UnixTime) -> bool) {
-    let time = directory.metadata.get(MARKER_REMOVAL_TIME_KEY).and_then(|text| text.parse().ok());
-    if time.map(UnixTime).is_some_and(is_selected) {
-        let state = NodeState { is_implicit: false, ..directory.node_state() };
-        directory.history = NodeHistory::Changed(state.into());
+    if directory.get_metadata_time(MARKER_REMOVAL_TIME_KEY).is_some_and(is_selected) {
+        set_implicit(directory, false);
     } else {
         directory.metadata.clear();
     }
+}
+
+/// Drops the S3 marker of `directory` if it was created after `time`.
+fn omit_later_marker(directory: &mut Entry, time: UnixTime) {
+    if !directory.is_plain_directory()
+        && directory.get_metadata_time(MARKER_CREATION_TIME_KEY) > Some(time)
+    {
+        set_implicit(directory, !directory.is_kept());
+        directory.metadata.clear();
+    }
+}
+
+fn set_implicit(directory: &mut Entry, is_implicit: bool) {
+    let state = NodeState { is_implicit, ..directory.node_state() };
+    directory.history = NodeHistory::Changed(state.into());
 }
 
 /// Returns the time of the state to restore and its entries, or `None` if there are none.
@@ -183,6 +197,9 @@ fn select_entries(
     for RetiredEntry { mut entry, retirement, .. } in candidates {
         if entry.is_implicit() {
             restore_marker(&mut entry, is_selected);
+        }
+        if at.is_some() && entry.is_directory() {
+            omit_later_marker(&mut entry, time);
         }
         entries.entry(remote.with_path(retirement.path)).or_insert(entry);
     }
