@@ -367,6 +367,15 @@ fn failed_transfers_are_repeated_until_the_timeout() {
 }
 
 #[test]
+fn upload_of_a_spare_blob_fails_at_once_if_the_credential_is_rejected() {
+    let mut driver = ScriptedDriver::default();
+    let reject = |_, _: &Request| Some(Err(CallError::Rejected("revoked".to_owned())));
+    let error = run_upload(&mut driver, (1, Duration::ZERO), reject, |_| false).unwrap_err();
+    assert_eq!(error.exit_code(), 6, "{error}");
+    assert!(driver.now - BootTime::ZERO < TIMEOUT / 2);
+}
+
+#[test]
 fn upload_waits_for_missing_peers_but_not_for_full_ones() {
     for (swarm_size, expected_seconds) in [(2, TIMEOUT.as_secs()), (6, 2)] {
         let answer_without_space = |target: Target, request: &Request| {
@@ -506,4 +515,39 @@ fn mutation_just_after_the_loss_of_the_quorum_is_refused() {
     };
     run_mutation(true).unwrap();
     assert_ne!(run_mutation(false).unwrap_err().exit_code(), 5, "the outcome is unknown");
+}
+
+#[test]
+#[should_panic(expected = "the write depends on a repair")]
+fn write_needs_no_repair_if_a_holder_stalls_and_a_skipped_one_is_healthy() {
+    let (mut driver, router) = (ScriptedDriver::default(), create_router());
+    let mut upload = BlobUpload::new(driver.now, &router, build_allocation(driver.now), TIMEOUT);
+    upload.add_chunk(driver.now, Hash([0; 32]), 10);
+    upload.add_chunk(driver.now, Hash([1; 32]), 10);
+    upload.end_input(driver.now);
+    // The first transfer skips peer 13 as slow, and then peer 12 stalls.
+    let (mut next_ports, mut bitmaps) = ([10, 11, 12], BTreeMap::<u16, u64>::new());
+    let blob = loop {
+        while let Some(transfer) = upload.poll_transfer() {
+            let ports = std::mem::replace(&mut next_ports, [10, 11, 13]);
+            for port in ports {
+                *bitmaps.entry(port).or_default() |= transfer.chunk_id.bit();
+            }
+            upload.handle_transfer_result(driver.now, transfer.chunk_id, Ok(list_contacts(ports)));
+        }
+        let step = driver.run_step(&mut upload, |_, target, request| answer_call(target, request));
+        if let Some(outcome) = step {
+            break outcome.unwrap();
+        }
+    };
+    let check = CopyCheck::new(driver.now, &router, blob.copies, driver.now + TIMEOUT);
+    let outcome =
+        driver.run_procedure(check, |_, target, request| match (target.address.port(), request) {
+            (12, _) | (_, Request::RelayConfirmation(..)) => None,
+            (port, Request::ConfirmCopies(_)) => {
+                Some(Ok(Response::Copies(vec![bitmaps.get(&port).copied().unwrap_or(0)])))
+            }
+            _ => answer_call(target, request),
+        });
+    outcome.expect("the write depends on a repair");
 }

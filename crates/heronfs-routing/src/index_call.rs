@@ -264,9 +264,14 @@ impl IndexCall {
         }
     }
 
-    /// A refusal is the outcome only if no other voter can still apply the request.
+    /// A refusal is the outcome only if no other voter can still apply the request, or if that is
+    /// harmless. A revocation closes the connection, so the request that meets it counts as delivered.
     fn handle_refusal(&mut self, error: RoutingError) {
-        if self.delivery_count == 0 || matches!(self.request, IndexRequest::Query { .. }) {
+        let is_final = matches!(
+            (&self.request, &error),
+            (IndexRequest::Query { .. }, _) | (IndexRequest::Upload(_), RoutingError::Rejected(_))
+        );
+        if self.delivery_count == 0 || is_final {
             self.finish(Err(error));
         } else {
             self.last_error = Some(error.to_string());

@@ -7,7 +7,9 @@ use std::time::Duration;
 use heronfs_proto::control::{
     Answer, CallError, Holder, Location, Request, Response, Subject, Target,
 };
-use heronfs_proto::index::{IndexError, IndexRequest, IndexResponse, Query, Reply, UploadRequest};
+use heronfs_proto::index::{
+    IndexError, IndexRequest, IndexResponse, Query, Reply, RequestId, UploadRequest,
+};
 use heronfs_proto::path::Name;
 use heronfs_proto::{BlobId, BootTime, Contact, RingKey, SegmentId, VolumeId};
 use heronfs_routing::testing::{DelayedResult, ROUND_TRIP, ScriptedDriver, build_contact};
@@ -621,19 +623,28 @@ fn index_call_with_a_short_timeout_gets_past_four_voters_without_a_leader() {
     outcome.expect("the minority has held a call for its whole timeout");
 }
 
-#[test]
-#[should_panic(expected = "the rejection is reported as an outage")]
-fn index_call_fails_at_once_if_its_known_voters_reject_the_credential() {
+/// Returns the error of `request`, whose first delivery was in flight when the credential was revoked.
+fn call_across_revocation(request: IndexRequest) -> RoutingError {
     let (ring, mut driver) = (RingModel::new(20), ScriptedDriver::default());
     let (router, key) = (ring.create_router(), RingKey::root_group());
     router.set_voters(driver.now, key, ring.list_voters(key));
-    let request = IndexRequest::Upload(UploadRequest::KeepAlive(Vec::new()));
     let call = IndexCall::new(driver.now, &router, Group::Root, request, TIMEOUT);
-    // The first request was in flight when the credential was revoked.
     let mut errors = [CallError::Lost("reset".to_owned())].into_iter();
     let outcome = driver.run_procedure(call, |_, _, _| {
         Some(Err(errors.next().unwrap_or(CallError::Rejected("revoked".to_owned()))))
     });
-    let is_rejected = matches!(outcome, Err(RoutingError::Rejected(_)));
-    assert!(is_rejected, "the rejection is reported as an outage");
+    outcome.unwrap_err()
+}
+
+#[test]
+fn index_call_fails_at_once_if_its_known_voters_reject_the_credential() {
+    let error = call_across_revocation(IndexRequest::Upload(UploadRequest::KeepAlive(Vec::new())));
+    assert!(matches!(error, RoutingError::Rejected(_)), "{error}");
+}
+
+#[test]
+fn mutation_that_was_in_flight_at_a_revocation_is_not_reported_as_rejected() {
+    let request_id = RequestId { sequence: 1, nonce: 1 };
+    let error = call_across_revocation(IndexRequest::Mutate { request_id, mutations: Vec::new() });
+    assert!(matches!(error, RoutingError::Unavailable { may_be_delivered: true, .. }), "{error}");
 }

@@ -200,7 +200,7 @@ impl BlobUpload {
             }
             // The grant may have been removed and given again, so the index decides.
             Err(UploadError::Denied(_)) if self.denied_chunks.insert(chunk_id) => {
-                (self.allocation.limit_bytes, self.permitted_chunk_count) = (0, 0);
+                self.discard_capability();
                 self.queue_chunk(chunk_id, now);
             }
             Err(error @ UploadError::Denied(_)) => {
@@ -225,6 +225,11 @@ impl BlobUpload {
         if self.last_error.is_none() && self.placements.is_empty() {
             self.progress_at = self.progress_at.max(received_at);
         }
+    }
+
+    /// Suspends the transfers until the index has issued a new capability. Its refusal ends the upload.
+    fn discard_capability(&mut self) {
+        (self.allocation.limit_bytes, self.permitted_chunk_count) = (0, 0);
     }
 
     fn record_failure(&mut self, now: BootTime, cause: String, is_full: bool) {
@@ -285,7 +290,13 @@ impl BlobUpload {
                         self.placements.insert(segment_id, Placement::CountingSwarm(lookup.into()));
                     }
                 }
-                Err(error) => self.record_failure(now, error.to_string(), false),
+                Err(error) => {
+                    // With a spare blob, no request to the index would notice a revocation.
+                    if matches!(error, RoutingError::Rejected(_)) {
+                        self.discard_capability();
+                    }
+                    self.record_failure(now, error.to_string(), false);
+                }
             }
             let waiting = self.unplaced_chunks.extract_if(.., |id| id.segment_id() == segment_id);
             for chunk_id in waiting.collect::<Vec<_>>() {
