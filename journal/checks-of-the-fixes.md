@@ -56,4 +56,3 @@ They came from reading the code and from scenarios.
 
 - An asynchronous write may deadlock at the lower `max_background` of a daemon without root.
 - SQLite with `nolock=1` and `mmap_size` may let a lookup move an untouched mapping.
-- `undelete -r --at T` restored an S3 marker that was created after T, in 3 runs without a control.

@@ -5,4 +5,4 @@
 - **Cause:** An empty range returned before that check.
 - **Fix:** The first result of a stream needs the lease too.
 - **Cost:** An empty range can wait for a renewal of the lease (reasoned).
-- **Test:** The range `7..8` of `stream_of_a_removed_file_starts_only_within_its_lease_or_by_version`.
+- **Test:** The range `7..8` of `stream_of_a_removed_file_starts_only_within_its_lease_or_by_version`. It fails without the fix.

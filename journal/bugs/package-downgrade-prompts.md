@@ -5,4 +5,4 @@
 - **Cause:** 0.1.0 ships `config.toml` as a conffile, and dpkg does not know the file there.
 - **Fix:** The earlier package cannot be changed, so the manual gives the command with `--allow-downgrades` and `--force-confold`.
 - **Cost:** A downgrade needs that option.
-- **Test:** `test_documented_downgrade_keeps_the_configuration_without_a_prompt`.
+- **Test:** `test_documented_downgrade_keeps_the_configuration_without_a_prompt`. Without the option it fails at the prompt.
