@@ -54,5 +54,4 @@ They came from reading the code and from scenarios.
 
 ## Leads that nobody has tried
 
-- An asynchronous write may deadlock at the lower `max_background` of a daemon without root.
 - SQLite with `nolock=1` and `mmap_size` may let a lookup move an untouched mapping.

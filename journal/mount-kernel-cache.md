@@ -35,10 +35,7 @@ Two runs of 600 s then passed with 4,798 and 4,802 acknowledged appends, and one
 
 ## An unconfirmed race
 
-An append to a file without cached pages sends no update, so a `getattr` reply can raise the kernel's length before that `write` returns. If its thread
-is then preempted until a second append and the first page read are complete, it would zero that page's tail before it drops the page.
-This is from reading: 5,953 files with 4 appends each, 6 threads in `fstat` and a mapped reader showed no zeros. A raise before each such reply
-would close it, but must exclude a truncation, so `stat` would wait for the file's commits. That was not built.
+[The reply to a `getattr`](bugs/attribute-reply-zeroes-append.md) can raise the length of a file that gets its first page just afterwards.
 
 ## Costs
 

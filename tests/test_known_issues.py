@@ -1,6 +1,5 @@
 """Expected failures for known issues. Only `pytest.fail` is expected, so a failed setup fails."""
 
-import errno
 import fcntl
 import os
 import subprocess
@@ -137,25 +136,6 @@ def test_io_uring_reads_at_the_current_position_follow_each_other(directory):
         for buffer in buffers:
             assert run_io_uring(IORING_OP_READ, file.fileno(), buffer, CURRENT_POSITION) == 1
     check_equal(b"".join(buffers), b"ab")
-
-
-@expect_failure(reason="Linux sends no request for an asynchronous read beyond its cached length")
-def test_io_uring_read_at_the_end_of_a_replaced_file_fails(directory):
-    directory.write_remote("file", b"old")
-    with open(os.open(directory / "file", os.O_RDONLY | os.O_DIRECT), "rb") as file:
-        directory.write_remote("file", b"longer")
-        wait_until(lambda: run_local_call("pread", file.fileno(), 9, 3) == "ESTALE", "`ESTALE`")
-        check_equal(run_io_uring(IORING_OP_READ, file.fileno(), bytearray(9), 3), -errno.ESTALE)
-
-
-@expect_failure(reason="Linux sends no request for a splice beyond its cached length")
-def test_sendfile_at_the_end_of_a_replaced_file_fails(directory):
-    directory.write_remote("file", b"old")
-    with open(directory / "file", "rb") as file, open(os.devnull, "wb") as output:
-        assert os.sendfile(output.fileno(), file.fileno(), 0, 9) == 3
-        directory.write_remote("file", b"longer")
-        wait_until(lambda: run_local_call("pread", file.fileno(), 9, 3) == "ESTALE", "`ESTALE`")
-        check_equal(run_local_call("sendfile", output.fileno(), file.fileno(), 3, 9), "ESTALE")
 
 
 @expect_failure(reason="`/proc` hides the descriptors of another user")

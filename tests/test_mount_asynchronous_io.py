@@ -7,6 +7,7 @@ import os
 import signal
 import struct
 import subprocess
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -71,14 +72,46 @@ def test_failed_io_uring_write_keeps_the_append_of_another_host(directory, secon
     assert directory.read_remote("file") == b"ab"
 
 
+@pytest.fixture
+def hidden_system_call():
+    """Hide the system call of this thread and nothing else, as Yama does."""
+    if os.geteuid() != 0:
+        pytest.skip("a bind mount needs root")
+    path = f"/proc/{threading.get_native_id()}/syscall"
+    subprocess.run(["mount", "--bind", os.devnull, path], check=True)
+    yield
+    subprocess.run(["umount", "--lazy", path], check=True)
+
+
+@pytest.mark.parametrize("is_hidden", [False, True])
 def test_ftruncate_to_the_known_length_removes_the_append_of_another_host(
-    directory, second_directory
+    directory, second_directory, request, is_hidden
 ):
+    if is_hidden:
+        request.getfixturevalue("hidden_system_call")
     directory.write_remote("file", b"a")
     with open(directory / "file", "r+b", 0) as file:
         append_bytes(second_directory / "file", b"b")
         file.truncate(1)
     assert directory.read_remote("file") == b"a"
+
+
+@pytest.mark.parametrize("error", [errno.EFBIG, errno.EFAULT], ids=errno.errorcode.get)
+@pytest.mark.parametrize("interface", ["aio", "io_uring"])
+def test_failed_write_in_a_hidden_system_call_keeps_the_append_of_another_host(
+    directory, second_directory, hidden_system_call, interface, error
+):
+    directory.write_remote("file", b"a")
+    # The kernel refuses an unmapped buffer without a request.
+    unmapped_buffer = (ctypes.c_char * 1).from_address(1)
+    buffer, offset = (bytearray(1), 1 << 62) if error == errno.EFBIG else (unmapped_buffer, 1)
+    with open(os.open(directory / "file", os.O_WRONLY | os.O_DIRECT), "wb", 0) as file:
+        append_bytes(second_directory / "file", b"b")
+        if interface == "aio":
+            assert run_asynchronous_io("pwrite", file.fileno(), buffer, offset) == -error
+        else:
+            assert run_io_uring(IORING_OP_WRITE, file.fileno(), buffer, offset) == -error
+    assert directory.read_remote("file") == b"ab"
 
 
 @pytest.mark.parametrize("flags", [0, os.O_APPEND], ids=["write", "append"])

@@ -7,7 +7,7 @@ import pytest
 
 from local_cluster import pause_processes, wait_until
 from lock_helpers import LockProcess, check_close_ends_posix_locks, check_ofd_cycle_waits
-from mount_helpers import LEASE_BOUND_S, create_directory, wait_for_request
+from mount_helpers import LEASE_BOUND_S, append_bytes, create_directory, wait_for_request
 
 
 @pytest.fixture
@@ -44,14 +44,16 @@ def test_parent_of_a_path_descriptor_follows_the_move_of_another_client(
 
 @pytest.mark.xfail(strict=True, reason="an interrupt does not tell whether its signal is fatal")
 def test_fatal_signal_ends_the_wait_for_the_cluster(cluster, directory):
-    with LockProcess() as caller, pause_processes(cluster.list_peer_process_ids()):
-        caller.start_call("stat", str(directory / "file"))
-        wait_for_request(caller)
-        caller.kill()
-        try:
-            caller.wait(2)
-        except subprocess.TimeoutExpired:
-            pytest.fail("the killed caller still waits")
+    # The kernel itself ends a request that the daemon has not read, so one attempt is not enough.
+    for _ in range(10):
+        with LockProcess() as caller, pause_processes(cluster.list_peer_process_ids()):
+            caller.start_call("stat", str(directory / "file"))
+            wait_for_request(caller)
+            caller.kill()
+            try:
+                caller.wait(2)
+            except subprocess.TimeoutExpired:
+                pytest.fail("the killed caller still waits")
 
 
 @pytest.mark.xfail(strict=True, reason="FUSE does not tell an OFD lock from a POSIX lock")
@@ -63,3 +65,13 @@ def test_cycle_of_ofd_locks_gets_no_edeadlk(directory):
 def test_close_of_an_earlier_read_only_descriptor_ends_posix_locks(directory):
     directory.write_remote("file", b"a")
     check_close_ends_posix_locks(directory / "file", directory / "file", is_duplicated=False)
+
+
+@pytest.mark.xfail(strict=True, raises=OSError, reason="a failed AIO write sends the same request")
+def test_ftruncate_to_the_known_length_succeeds_after_the_append_of_another_host(
+    directory, second_directory
+):
+    directory.write_remote("file", b"a")
+    with open(directory / "file", "r+b", 0) as file:
+        append_bytes(second_directory / "file", b"b")
+        file.truncate(1)

@@ -27,6 +27,7 @@ from mount_helpers import (
 
 CONTENT = b"a" * mmap.PAGESIZE
 NEEDS_ROOT = pytest.mark.skipif(os.geteuid() != 0, reason="a PID namespace needs root")
+UNKNOWN_DESTINATION = pytest.mark.xfail(strict=True, reason="the destination is unknown")
 
 
 def start_read(pool: ThreadPoolExecutor, read: Callable[[], int]) -> Future[int]:
@@ -239,20 +240,21 @@ def test_end_of_a_lease_loses_no_read_and_fails_only_those_of_invisible_processe
 
 @NEEDS_ROOT
 @pytest.mark.parametrize(
-    "is_source_first",
+    "case",
     [
-        False,
-        pytest.param(
-            True, marks=pytest.mark.xfail(strict=True, reason="the destination is unknown")
-        ),
+        "output first",
+        pytest.param("source first", marks=UNKNOWN_DESTINATION),
+        pytest.param("source with a writer", marks=UNKNOWN_DESTINATION),
     ],
 )
 def test_second_mapping_keeps_the_destination_of_an_invisible_process(
-    own_cluster, tmp_path, prefix, is_source_first
+    own_cluster, tmp_path, prefix, case
 ):
     with start_isolated_mount(own_cluster, tmp_path), ExitStack() as stack:
-        if not is_source_first:
+        if case != "source first":
             stack.enter_context(open(tmp_path / "data" / prefix, "w+b"))
+        if case == "source with a writer":
+            stack.enter_context(open(tmp_path / "data/input", "ab"))
         read = stack.enter_context(prepare_read(tmp_path / "data" / prefix))
         with pause_processes(own_cluster.list_peer_process_ids()):
             result = read.start(read.mapping)

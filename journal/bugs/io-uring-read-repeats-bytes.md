@@ -7,6 +7,6 @@
 - **Fix:** The mount requests the capability again. Asynchronous requests count against `max_background`, like the writebacks for which they can wait, so that
   limit is now the largest that the kernel allows. The search for a read's destination gives up on a thread that keeps running for 20 ms.
 - **Rejected:** Answering the repeated request with no bytes. Nothing distinguishes it from a new read.
-- **Cost,** not measured: the daemon holds a copy of every part of an asynchronous write at once. From reading, more parts than that limit can
-  deadlock beside a modified mapping of the same file. It is 65,535 for root, and otherwise the module parameter `max_user_bgreq`.
+- **Cost,** not measured: the daemon holds a copy of every part of an asynchronous write at once. More parts than that limit
+  [can deadlock](asynchronous-writes-block-writeback.md).
 - **Tests:** `test_io_uring_read_stops_at_the_end_of_the_file` failed before. `test_extension_in_over_64_parts_completes_beside_a_modified_mapping` hangs with a limit of 64.

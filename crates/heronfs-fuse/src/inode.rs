@@ -104,6 +104,8 @@ pub(crate) struct Handle {
     pub is_stale: bool,
     /// The error of a commit that may have included its writes, or of the loss of its lock.
     pub commit_error: Option<Errno>,
+    /// The daemon has refused one of its writes.
+    pub has_failed_write: bool,
     /// It has read, or has written at an offset.
     pub has_accessed: bool,
     /// The descriptor table of the last such access that named one.
@@ -387,6 +389,11 @@ impl InodeState {
         let is_waiting =
             |id| self.handles.get(id).is_some_and(|it| it.lock_use == LockUse::Requested);
         self.draft.as_ref().is_some_and(|it| !it.has_writes && it.openers.keys().any(is_waiting))
+    }
+
+    /// Returns whether a poll has found that the inode cannot follow the successor of the known version.
+    pub(crate) fn is_unfollowed(&self) -> bool {
+        self.unfollowed_version == Some(self.entry.version)
     }
 
     pub(crate) fn is_open(&self) -> bool {

@@ -208,6 +208,11 @@ impl InodeState {
         Some(self.get_length()..self.kernel_cache.max_length).filter(|range| !range.is_empty())
     }
 
+    /// Precedes a change after which the kernel's length can be `length`, although the content is shorter.
+    pub(crate) fn record_excess_length(&mut self, length: u64) {
+        self.kernel_cache.max_length = self.kernel_cache.max_length.max(length);
+    }
+
     /// Follows a request that gives the kernel the length in any case.
     pub(crate) fn clear_excess_range(&mut self) {
         self.kernel_cache.max_length = 0;
@@ -236,7 +241,7 @@ impl InodeState {
         let (safe_length, has_readers) = (self.get_length(), self.has_readers());
         if range.start < safe_length {
             self.forget_kernel_length();
-            self.kernel_cache.max_length = self.kernel_cache.max_length.max(safe_length);
+            self.record_excess_length(safe_length);
         }
         let KernelCache { served_ranges, stale_ranges, pending, .. } = &mut self.kernel_cache;
         let pending =

@@ -2,10 +2,12 @@
 //!
 //! `/proc` shows it only if the daemon may trace the caller, which Yama can forbid.
 
+use std::fs;
 use std::time::{Duration, Instant};
 
 use procfs::process::{Process, Syscall};
 
+use crate::open_inodes::iter_descriptors;
 use crate::processes::is_own_namespace;
 use crate::truncation::read_run_time;
 
@@ -81,6 +83,19 @@ pub(crate) fn is_reading_attributes(thread_id: u32) -> bool {
 /// Returns whether the lookup of `thread_id` is known to belong to a rename.
 pub(crate) fn is_renaming(thread_id: u32) -> bool {
     is_in_call(thread_id, RENAME_CALLS, BLOCK_TIMEOUT)
+}
+
+/// Returns whether the process of `thread_id` is known to have no context of AIO or io_uring.
+/// Yama does not hide the mappings and the descriptors that show those.
+pub(crate) fn lacks_asynchronous_io(thread_id: u32) -> bool {
+    let is_context = |name: &str| name.contains("[aio]") || name.contains("[io_uring]");
+    let is_ring = |link| fs::read_link(link).is_ok_and(|it| is_context(&it.to_string_lossy()));
+    let maps = fs::read(format!("/proc/{thread_id}/maps")).unwrap_or_default();
+    // A kernel thread has no mappings.
+    is_own_namespace()
+        && !maps.is_empty()
+        && !is_context(&String::from_utf8_lossy(&maps))
+        && !iter_descriptors(thread_id).any(|(link, _)| is_ring(link))
 }
 
 /// Returns the owner of the `fcntl` lock that `thread_id` requests, or `None` if `/proc` cannot tell.

@@ -57,6 +57,7 @@ impl FileSystem {
         let mut reply = self.build_attributes(&inode);
         if validation.is_err() {
             reply.timeout = Duration::ZERO;
+            self.keep_stale_length(&inode).await;
         }
         if let Some(handle_id) = reader_id {
             validation?;

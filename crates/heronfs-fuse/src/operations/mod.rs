@@ -13,6 +13,7 @@ mod open;
 mod page_cache;
 mod polling;
 mod read;
+mod stale_length;
 mod versions;
 mod volume;
 mod write;

@@ -29,7 +29,7 @@ pub(super) fn split_into_batches(inodes: Vec<Arc<Inode>>) -> Vec<(Name, Vec<Arc<
 fn may_miss_append(state: &InodeState) -> bool {
     state.can_be_looked_up()
         && !state.is_recently_validated()
-        && state.unfollowed_version != Some(state.entry.version)
+        && !state.is_unfollowed()
         && (state.can_merge_creation() || !state.is_local())
 }
 
@@ -83,5 +83,6 @@ impl FileSystem {
             inode.lock_state().unfollowed_version = Some(version);
         }
         self.send_kernel_update(&inode).await;
+        self.raise_stale_length(&inode).await;
     }
 }

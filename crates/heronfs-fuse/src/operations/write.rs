@@ -15,11 +15,13 @@ use crate::draft::{Caller, DraftKind, WriteOrigin};
 use crate::draft_content::DraftContent;
 use crate::errno::{Result, is_out_of_space, translate_error};
 use crate::inode::{Inode, InodeState, LockedInode};
+use crate::processes::read_process_id;
 use crate::ranges::locate_range;
 use crate::replies::Written;
-use crate::system_calls::{BLOCK_TIMEOUT, open_thread, read_system_call};
+use crate::system_calls::{BLOCK_TIMEOUT, lacks_asynchronous_io, open_thread, read_system_call};
 
-/// A truncation suspends writeback, so it waits only this long for the kernel to drop a page.
+/// A truncation suspends writeback, so it waits only this long for the kernel to drop a page,
+/// or for the lock of a memory map.
 const RESIZE_UPDATE_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl FileSystem {
@@ -69,6 +71,11 @@ impl FileSystem {
                 inode.lock_state().kernel_cache.finish_writeback(result.err());
                 self.check_detachment();
             } else {
+                if result.is_err()
+                    && let Some(handle) = inode.lock_state().handles.get_mut(&handle_id)
+                {
+                    handle.has_failed_write = true;
+                }
                 kernel_length = offset.saturating_add(data.len() as u64);
                 self.synchronize_kernel(&inode).await;
                 self.drop_overtaken_pages(&inode, if result.is_ok() { kernel_length } else { 0 })
@@ -263,9 +270,9 @@ impl FileSystem {
         let present_length = locked.lock_state().get_length();
         let length = compute_length(present_length);
         // After a failed asynchronous write, the kernel truncates the file to the length that it knows.
-        if handle_id.is_some()
+        if let Some(handle_id) = handle_id
             && (observed_length..present_length).contains(&length)
-            && !matches!(find_system_call(thread_id).await, Some((libc::SYS_ftruncate, _)))
+            && !self.is_explicit_truncation(inode, handle_id, thread_id).await
         {
             return Err(Errno::ESTALE);
         }
@@ -289,6 +296,21 @@ impl FileSystem {
             locked.lock_state().delay_padded_pages(handle_id, thread_id);
         }
         Ok(())
+    }
+
+    /// Returns whether the truncation by `thread_id` through `handle_id` is known not to be the kernel's.
+    async fn is_explicit_truncation(&self, inode: &Inode, handle_id: u64, thread_id: u32) -> bool {
+        if let Some((number, _)) = find_system_call(thread_id).await {
+            return number == libc::SYS_ftruncate;
+        }
+        if inode.lock_state().handles.get(&handle_id).is_none_or(|it| it.has_failed_write) {
+            return false;
+        }
+        // A write can also fail in the kernel, without a request.
+        let Some(process_id) = read_process_id(thread_id) else { return false };
+        let search =
+            self.memory_searches.run_search(process_id, move || lacks_asynchronous_io(thread_id));
+        tokio::time::timeout(RESIZE_UPDATE_TIMEOUT, search).await == Ok(Some(true))
     }
 
     /// Locks the content of `inode` at a time when the kernel knows its length.

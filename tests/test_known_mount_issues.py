@@ -1,0 +1,93 @@
+"""Expected failures for known issues that need a mount of their own."""
+
+import errno
+import os
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import ExitStack
+
+import pytest
+
+from local_cluster import TIMEOUT_S, pause_processes, wait_until
+from mount_helpers import (
+    LEASE_BOUND_S,
+    MIB,
+    count_waiting_threads,
+    map_without_descriptor,
+    run_asynchronous_io,
+)
+from test_known_issues import check_equal, expect_failure
+from test_mount_pinned_pages import CONTENT, prepare_read, start_read
+from test_mount_replaced_files import send_bytes
+
+
+@pytest.fixture(scope="module")
+def results_after_pause(cluster, tmp_path_factory):
+    """Pause a daemon beyond the lease. Return the result of a `sendfile` at the old end of an
+    appended file, and the file that an asynchronous read has filled through a mapping."""
+    mount_point, second_point = (tmp_path_factory.mktemp("mount") for _ in range(2))
+    volume = mount_point / "data/paused-daemon"
+    for name in "input", "log":
+        cluster.run("put", "-", f"/data/paused-daemon/{name}", input=CONTENT)
+    with ExitStack() as stack:
+        daemon = stack.enter_context(cluster.start_mount(mount_point))
+        stack.enter_context(cluster.start_mount(second_point))
+        log = stack.enter_context(open(volume / "log", "rb"))
+        read = stack.enter_context(prepare_read(volume / "output"))
+        pool = stack.enter_context(ThreadPoolExecutor(1))
+        arguments = "pread", read.source.fileno(), read.mapping, 0
+        with pause_processes([daemon.pid]):
+            result = start_read(read.pool, lambda: run_asynchronous_io(*arguments))
+            with open(second_point / "data/paused-daemon/log", "ab") as appender:
+                appender.write(b"b")
+            time.sleep(LEASE_BOUND_S)
+            tail = pool.submit(send_bytes, log.fileno(), len(CONTENT))
+            wait([tail], 1)
+        assert result.result() in (len(CONTENT), -errno.ESTALE)
+    return tail.result(), result.result(), cluster.run("cat", "/data/paused-daemon/output").stdout
+
+
+@expect_failure(reason="Linux sends no request for a splice beyond its cached length")
+def test_sendfile_misses_no_append_while_the_daemon_is_paused(results_after_pause):
+    check_equal(results_after_pause[0] == b"", False)
+
+
+@expect_failure(reason="the watchdog drops the pinned pages at the end of their lease")
+def test_pause_of_the_daemon_keeps_the_destination_of_an_asynchronous_read(results_after_pause):
+    _, byte_count, output = results_after_pause
+    check_equal(byte_count < 0 or output.startswith(CONTENT), True)
+
+
+@expect_failure(reason="the writeback that the parts wait for is queued behind them")
+@pytest.mark.skipif(os.geteuid() != 0, reason="a mount of fusectl needs root")
+def test_asynchronous_write_in_more_parts_than_max_background_completes(
+    cluster, directory, prefix, tmp_path
+):
+    directory.write_remote("file", b"a")
+    mount_point, control = tmp_path / "mount", tmp_path / "control"
+    control.mkdir()
+    with ExitStack() as stack:
+        subprocess.run(["mount", "-t", "fusectl", "fusectl", control], check=True)
+        stack.callback(subprocess.run, ["umount", control], check=True)
+        daemon = stack.enter_context(cluster.start_mount(mount_point))
+        # This is the limit of one connection, which Linux lowers for a daemon without root.
+        limit_path = control / str(os.minor(mount_point.stat().st_dev)) / "max_background"
+        limit_path.write_text("4")
+        descriptor = os.open(mount_point / "data" / prefix / "file", os.O_RDWR | os.O_DIRECT)
+        stack.callback(os.close, descriptor)
+        mapping = stack.enter_context(map_without_descriptor(descriptor, 1))
+        zeros = stack.enter_context(open("/dev/zero", "rb"))
+        pool = stack.enter_context(ThreadPoolExecutor(2))
+        stack.callback(limit_path.write_text, "100")
+        assert mapping[0] == b"a"
+        with pause_processes([daemon.pid]):
+            write = pool.submit(run_asynchronous_io, "pwrite", descriptor, bytearray(8 * MIB), MIB)
+            pattern = "fuse_get_req|fuse_simple_background"
+            wait_until(lambda: count_waiting_threads(os.getpid(), pattern), "the fifth part")
+            # Unlike a store, this lets other threads run during a page fault.
+            pool.submit(os.preadv, zeros.fileno(), [mapping], 0).result(TIMEOUT_S)
+        is_complete = bool(wait([write], 2).done)
+        limit_path.write_text("100")
+        assert write.result(TIMEOUT_S) == 8 * MIB
+    check_equal(is_complete, True)
