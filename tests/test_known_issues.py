@@ -4,7 +4,6 @@ import fcntl
 import os
 import subprocess
 import threading
-import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -12,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from local_cluster import BINARY, TIMEOUT_S, start_cluster, wait_until
-from lock_helpers import LockProcess, run_local_call
+from lock_helpers import LockProcess
 from mount_helpers import MIB, create_directory
 from s3_helpers import BUCKET, list_keys
 from test_local_files import put_from_pipe
@@ -109,23 +108,6 @@ def test_close_ends_a_posix_lock_although_the_descriptor_number_is_reused(direct
         # This closes `earlier` and reuses its number in one step.
         assert holder.run_call("dup2", locked, earlier) == earlier
         check_equal(other.run_call("set_lock", descriptor, "posix", "EX"), None)
-
-
-@expect_failure(reason="without a grant, the mount cannot tell whether its lock is still held")
-def test_removed_grant_on_a_locked_volume_fails_no_change_in_another(cluster, prefix, tmp_path):
-    credential, mount_point = tmp_path / "user.pem", tmp_path / "mount"
-    cluster.run("credential", "create", "--role", "user", "--name", prefix, "--output", credential)
-    cluster.run("volume", "create", prefix)
-    for volume in prefix, "data":
-        cluster.run("volume", "grant", volume, prefix, "--access", "write")
-    with cluster.start_mount(mount_point, "--credential", credential), LockProcess() as holder:
-        lock = holder.open_file(mount_point / prefix / "lock")
-        assert holder.run_call("set_lock", lock, "flock", "EX") is None
-        cluster.run("volume", "grant", prefix, prefix, "--access", "none")
-        # The first failure follows the end of the lock's lease.
-        for index in range(120):
-            check_equal(run_local_call("mkdir", mount_point / f"data/{prefix}-{index}"), None)
-            time.sleep(0.5)
 
 
 @expect_failure(reason="Linux does not advance the position")

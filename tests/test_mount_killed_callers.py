@@ -3,10 +3,11 @@
 import os
 import time
 from contextlib import ExitStack
+from pathlib import Path
 
 import pytest
 
-from local_cluster import pause_processes, start_cluster
+from local_cluster import pause_processes, start_cluster, wait_until
 from lock_helpers import LockProcess
 from mount_helpers import create_directory, find_watchdog, wait_for_request
 
@@ -50,6 +51,13 @@ def test_change_of_a_killed_caller_precedes_later_calls(tmp_path):
         assert (contents[:2], jobs["chmod"].receive_result()) == ([b"new"] * 2, is_executable)
 
 
+def wait_for_kernel_function(process: LockProcess, name: str) -> None:
+    """Also return if the call of `process` has ended."""
+    stack_path = Path(f"/proc/{process.pid}/stack")
+    wait_until(lambda: process.has_result() or name in stack_path.read_text(), name)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a kernel stack in `/proc` needs root")
 @pytest.mark.parametrize("call", [("unlink", "lock"), ("rename", "lock", "other-lock")])
 def test_removal_of_a_lock_file_follows_the_rename_of_a_killed_caller(
     cluster, prefix, tmp_path, call
@@ -69,7 +77,7 @@ def test_removal_of_a_lock_file_follows_the_rename_of_a_killed_caller(
         with pause_processes([find_watchdog(daemon)]):
             for caller, (function, *names) in calls.items():
                 caller.start_call(function, *(str(directory / name) for name in names))
-                wait_for_request(caller)
+                wait_for_kernel_function(caller, f"vfs_{function}")
                 assert not caller.has_result(BLOCKED_DURATION_S)
                 caller.kill()
                 caller.wait()

@@ -84,8 +84,10 @@ impl<T: Table> State<T> {
             | Query::ListVolumesWithUnknownUsers
             | Query::ListVolumes { .. }
             | Query::ListRevocations
+            // A volume ID has 64 random bits, so this confirms no guessed name.
+            | Query::GetDeletedVolume(_)
             | Query::GetFeatureLevel => self.check_root_group(),
-            Query::GetDeletedVolume(_) | Query::GetLastDeletedVolume(_) => {
+            Query::GetLastDeletedVolume(_) => {
                 self.check_root_group()?;
                 check_role(identity, &[Role::Admin, Role::Peer])
             }

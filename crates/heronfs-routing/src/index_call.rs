@@ -52,6 +52,8 @@ pub struct IndexCall {
     next_lookup_at: BootTime,
     existence_check: Option<Box<IndexCall>>,
     may_start_existence_check: bool,
+    /// The root group's refusal. It is the outcome once no voter can have the request.
+    existence_error: Option<RoutingError>,
     /// The number of `NotVoter` replies since the first lookup that found voters.
     former_voter_count: Option<usize>,
     /// The calls to voters, without those that are known not to have been sent.
@@ -112,6 +114,7 @@ impl IndexCall {
             next_lookup_at: now,
             existence_check: None,
             may_start_existence_check: true,
+            existence_error: None,
             former_voter_count: None,
             delivery_count: 0,
             last_error: None,
@@ -278,6 +281,11 @@ impl IndexCall {
         }
     }
 
+    fn handle_missing_volume(&mut self, error: RoutingError) {
+        self.existence_error = Some(error.clone());
+        self.handle_refusal(error);
+    }
+
     fn handle_existence_outcome(&mut self, outcome: Result<IndexResponse, RoutingError>) {
         match outcome.map(|response| response.result) {
             Ok(Ok(Reply::Volume(record))) => {
@@ -288,9 +296,11 @@ impl IndexCall {
                 self.queue_voters(record.voters);
             }
             Ok(Err(IndexError::NoSuchVolume(name))) => {
-                self.handle_refusal(RoutingError::VolumeNotFound(name));
+                self.handle_missing_volume(RoutingError::VolumeNotFound(name));
             }
-            Ok(Err(IndexError::NoGrant(user))) => self.handle_refusal(RoutingError::NoGrant(user)),
+            Ok(Err(IndexError::NoGrant(user))) => {
+                self.handle_missing_volume(RoutingError::NoGrant(user))
+            }
             Err(RoutingError::Unavailable { cause, .. }) if self.delivery_count == 0 => {
                 self.last_error = Some(format!("no voter was found; {cause}"));
             }
@@ -484,10 +494,14 @@ impl Procedure for IndexCall {
                 error.to_string()
             }
         };
-        if !self.calls.is_finished() {
-            self.handle_target_failure(now, call.target, cause, is_refusal);
-            self.advance_children(now);
+        if self.calls.is_finished() {
+            return;
         }
+        if let Some(error) = self.existence_error.take_if(|_| self.delivery_count == 0) {
+            return self.finish(Err(error));
+        }
+        self.handle_target_failure(now, call.target, cause, is_refusal);
+        self.advance_children(now);
     }
 
     fn handle_timeout(&mut self, now: BootTime) {

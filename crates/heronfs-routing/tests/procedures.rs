@@ -341,6 +341,26 @@ fn volume_is_not_found_only_if_the_root_group_says_so() {
 }
 
 #[test]
+fn write_to_a_deleted_volume_ends_although_the_root_group_answers_before_a_former_voter() {
+    let (ring, mut driver) = (RingModel::new(400), ScriptedDriver::default());
+    let name: Name = "deleted".parse().unwrap();
+    let key = RingKey::from_volume_name(name.as_str());
+    let existing_ring =
+        RingModel { groups: vec![key, RingKey::root_group()], ..RingModel::new(400) };
+    let group = Group::Volume(name.clone());
+    let call = IndexCall::new(driver.now, &ring.create_router(), group, build_write(), TIMEOUT);
+    let (outcome, _) = run_with_delays(&mut driver, call, |target, request| match request {
+        Request::Index { group, .. } if *group == key => {
+            Some((4 * ROUND_TRIP, ring.answer_call(target, request)?))
+        }
+        Request::Index { .. } => Some((ROUND_TRIP, ring.answer_call(target, request)?)),
+        // Lookups still find the former voters.
+        _ => Some((ROUND_TRIP, existing_ring.answer_call(target, request)?)),
+    });
+    assert_eq!(outcome, Err(RoutingError::VolumeNotFound(name)));
+}
+
+#[test]
 fn timeout_says_whether_a_voter_may_have_the_request() {
     let ring = RingModel::new(40);
     let reply_with = |error: IndexError| Some(Ok(Response::Index(error.into())));

@@ -43,7 +43,7 @@ impl Client {
         Ok(volume_id)
     }
 
-    pub(super) async fn is_volume_deleted(&self, volume_id: VolumeId) -> Result<bool> {
+    pub(crate) async fn is_volume_deleted(&self, volume_id: VolumeId) -> Result<bool> {
         let reply = self.query(Group::Root, Query::GetDeletedVolume(volume_id)).await?;
         expect_reply!(reply, Reply::DeletedVolume(volume) => volume.is_some())
     }

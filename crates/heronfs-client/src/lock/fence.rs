@@ -65,7 +65,9 @@ impl FenceRecord {
     /// its volume was deleted.
     async fn validate_lock(&self) -> Result<()> {
         match Box::pin(self.node_lock.validate()).await {
-            Err(error) if self.node_lock.is_lost() => Err(error),
+            Err(error) if self.node_lock.is_lost() && !self.node_lock.is_volume_deleted() => {
+                Err(error)
+            }
             Ok(_) | Err(Error::Index(IndexError::LockLost)) => Ok(()),
             Err(error) if error.kind() == ErrorKind::NotFound || self.mutations.is_closed() => {
                 Ok(())

@@ -45,6 +45,8 @@ struct LockState {
     version: Option<VersionId>,
     /// The session with which the lock has expired, until it is restored in `session`.
     expired_session_id: Option<LockSessionId>,
+    /// The lock is lost because its volume was deleted, so it has no next holder.
+    is_volume_deleted: bool,
 }
 
 impl NodeLock {
@@ -106,6 +108,17 @@ impl NodeLock {
         state.mode.is_some() && state.session.is_none()
     }
 
+    /// Returns whether the lock is lost because its volume was deleted.
+    pub fn is_volume_deleted(&self) -> bool {
+        self.state.lock().is_volume_deleted
+    }
+
+    /// Returns whether the loss of the lock forbids changes in `volume`. That of a deleted volume
+    /// concerns only a later volume of its name.
+    pub fn is_lost_for(&self, volume: &Name) -> bool {
+        self.is_lost() && (*volume == self.volume || !self.is_volume_deleted())
+    }
+
     fn find_live_id(&self) -> Option<LockId> {
         let state = self.state.lock();
         let session = state.mode.and(state.session.as_ref())?;
@@ -119,6 +132,11 @@ impl NodeLock {
     fn mark_lost(&self) -> Error {
         self.state.lock().session = None;
         IndexError::LockLost.into()
+    }
+
+    fn mark_volume_deleted(&self) -> Error {
+        self.state.lock().is_volume_deleted = true;
+        self.mark_lost()
     }
 
     /// Makes the lock live, and returns the argument for [`Client::with_required_lock`]. An expired
@@ -140,7 +158,11 @@ impl NodeLock {
                 self.state.lock().clone();
             let (session, mode) = session.zip(mode).ok_or(IndexError::LockLost)?;
             let result = if session.is_lost() {
-                self.client.get_lock_session(&self.volume).await.map(|new_session| {
+                let result = self.client.get_lock_session(&self.volume).await;
+                if result.as_ref().is_ok_and(|it| it.volume_id != session.volume_id) {
+                    return Err(self.mark_volume_deleted());
+                }
+                result.map(|new_session| {
                     let mut state = self.state.lock();
                     state.expired_session_id.get_or_insert(session.id);
                     state.session = Some(new_session);
@@ -161,6 +183,13 @@ impl NodeLock {
             match result {
                 Ok(()) | Err(Error::Index(IndexError::LockLost)) => {}
                 Err(Error::Index(IndexError::LockSuperseded)) => return Err(self.mark_lost()),
+                // A user gets this error for a missing volume too.
+                Err(error @ Error::Index(IndexError::NoGrant(_))) => {
+                    return match self.client.is_volume_deleted(session.volume_id).await {
+                        Ok(true) => Err(self.mark_volume_deleted()),
+                        _ => Err(error),
+                    };
+                }
                 Err(error) => return Err(error),
             }
         }

@@ -5,12 +5,12 @@ use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
-use heronfs_proto::BootTime;
 use heronfs_proto::index::{
     IndexError, IndexRequest, LOCK_LEASE_DURATION, LOCK_RENEWAL_INTERVAL, LockSessionId, Mutation,
     NodeId, Outcome, Query, Reply, VersionId,
 };
 use heronfs_proto::path::Name;
+use heronfs_proto::{BootTime, VolumeId};
 use parking_lot::Mutex;
 
 use crate::error::expect_reply;
@@ -28,6 +28,8 @@ impl LockSessions {
 
 pub(super) struct LockSession {
     pub id: LockSessionId,
+    /// It tells `volume` from a later one of that name.
+    pub volume_id: VolumeId,
     client: Client,
     volume: Name,
     /// The index has renewed the session at this time or later.
@@ -74,6 +76,7 @@ impl Client {
         }
         let requested_at = BootTime::now();
         let outcome = self.mutate_locks(volume, Mutation::OpenLockSession).await?;
+        let volume_id = self.get_volume_info(volume).await?.volume_id;
         let mut sessions = self.lock_sessions().0.lock();
         // If a concurrent call was faster, the new session expires unused.
         if let Some(session) = find_session(&sessions) {
@@ -81,6 +84,7 @@ impl Client {
         }
         let session = Arc::new(LockSession {
             id: expect_reply!(outcome, Outcome::LockSession(id) => id)?,
+            volume_id,
             client: self.with_timeout(self.config().timeout),
             volume: volume.clone(),
             renewed_at: Mutex::new(requested_at),

@@ -41,7 +41,7 @@ fn is_changed_since(state: &InodeState, start: BootTime) -> bool {
 
 /// A lost lock also fails the changes of unrelated processes.
 fn find_relation_for_commit(holders: &Holders, inode: &Inode) -> Relation {
-    match holders.node_lock.is_lost() {
+    match holders.node_lock.is_lost_for(&inode.volume) {
         true => Relation::Holder,
         false => holders.find_file_relation(inode),
     }
@@ -107,7 +107,8 @@ impl FileSystem {
     /// Fails while a process keeps a lost exclusive lock in any volume, because nothing tells which
     /// changes rely on it. An outage of `volume` is no error, because the commit checks the locks.
     async fn validate_fences(&self, volume: &Name) -> Result<()> {
-        let needs_check = |it: &NodeLock| it.is_lost() || (it.volume() == volume && !it.is_live());
+        let needs_check =
+            |it: &NodeLock| it.is_lost_for(volume) || (it.volume() == volume && !it.is_live());
         for holders in self.list_holders(needs_check) {
             Box::pin(self.validate_fence(&holders.node_lock)).await?;
         }
@@ -167,6 +168,9 @@ impl FileSystem {
         };
         let path = self.lock_inodes().describe_path(inode_number);
         let message = match is_lost {
+            true if node_lock.is_volume_deleted() => {
+                "the volume of an exclusive lock was deleted; changes in a new volume of that name fail until its holder releases it"
+            }
             true => {
                 "an exclusive lock is lost; all changes through this mount fail until its holder releases it"
             }
@@ -320,7 +324,7 @@ impl FileSystem {
             }
             return Ok(());
         }
-        let error = match (node_lock.is_lost(), must_fail) {
+        let error = match (node_lock.is_lost_for(&inode.volume), must_fail) {
             (true, _) => IndexError::LockLost.into(),
             (false, true) => build_order_error(),
             (false, false) => return self.commit_draft(&mut locked).await,
