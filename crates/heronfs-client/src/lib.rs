@@ -84,7 +84,9 @@ pub use heronfs_routing::Group;
 pub use lock::{NodeLock, VolumeFence};
 pub use namespace::WriteOptions;
 pub use progress::ProgressSnapshot;
-pub use read::{File, LEASE_DURATION, Lease, OpenOptions, PrivateCache, ReadStream};
+pub use read::{
+    File, LEASE_DURATION, Lease, OpenOptions, PrivateCache, ReadStream, has_same_content,
+};
 pub use seeds::SeedResolver;
 pub use sequence::Splice;
 pub use write::{

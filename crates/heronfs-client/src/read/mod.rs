@@ -27,7 +27,7 @@ pub use self::file::File;
 pub use self::lease::{LEASE_DURATION, Lease};
 use self::read_ahead::Prefetch;
 pub(crate) use self::renewal_batch::RenewalBatches;
-pub use self::stream::ReadStream;
+pub use self::stream::{ReadStream, has_same_content};
 use crate::error::expect_reply;
 use crate::{Client, ClientConfig, Result, Sharing};
 

@@ -133,8 +133,9 @@ impl ReadStream {
     }
 }
 
-/// Versions with the same blobs can differ in the slices that they use, which are in `kind`.
-fn has_same_content(left: &Entry, right: &Entry) -> bool {
+/// Returns whether two versions consist of the same stored bytes, as after a copy within a volume.
+pub fn has_same_content(left: &Entry, right: &Entry) -> bool {
+    // Versions with the same blobs can differ in the slices that they use, which are in `kind`.
     (&left.blobs, &left.kind, left.size) == (&right.blobs, &right.kind, right.size)
 }
 

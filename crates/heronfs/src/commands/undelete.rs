@@ -4,6 +4,7 @@ mod journals;
 mod selection;
 
 use std::collections::BTreeMap;
+use std::iter::successors;
 use std::time::SystemTime;
 
 use anyhow::Context as _;
@@ -15,7 +16,7 @@ use heronfs_proto::index::{
     MARKER_REMOVAL_TIME_KEY, NodeHistory, NodeState, RetiredEntry, UnixTime, UploadRequest,
     VersionId,
 };
-use heronfs_proto::path::RemotePath;
+use heronfs_proto::path::{RemotePath, VolumePath};
 use serde_json::json;
 use time::OffsetDateTime;
 use time::format_description::well_known::Rfc3339;
@@ -170,11 +171,11 @@ fn select_entries(
     selector: &Selector,
 ) -> Option<(UnixTime, BTreeMap<RemotePath, Entry>)> {
     let Selector { remote, recursive, at, since } = selector;
-    let (time, candidates) = match (*at, *since) {
+    let (time, mut candidates) = match (*at, *since) {
         (Some(time), _) => (time, history),
         (_, Some(time)) => {
-            let recent = history.into_iter().rev().take_while(|item| item.retirement.time >= time);
-            (time, recent.collect())
+            let earlier = history.iter().rposition(|item| item.retirement.time < time);
+            (time, history.split_off(earlier.map_or(0, |index| index + 1)))
         }
         _ if !*recursive => take_last_sequence(&mut Vec::from_iter(history.pop()))?,
         _ => {
@@ -189,12 +190,22 @@ fn select_entries(
             sequence
         }
     };
-    let mut entries = BTreeMap::new();
+    // The first candidate of a path wins. Without `--at`, that is its last removal.
+    if at.is_none() {
+        candidates.reverse();
+    }
+    let mut entries = BTreeMap::<RemotePath, Entry>::new();
     let is_selected = |removal: UnixTime| match (at, since) {
         (None, None) => is_within_pause(removal, time),
         _ => removal > time,
     };
     for RetiredEntry { mut entry, retirement, .. } in candidates {
+        let is_below_file = successors(retirement.path.parent(), VolumePath::parent)
+            .filter_map(|path| entries.get(&remote.with_path(path)))
+            .any(|ancestor| !ancestor.is_directory());
+        if at.is_none() && is_below_file {
+            continue;
+        }
         if entry.is_implicit() {
             restore_marker(&mut entry, is_selected);
         }

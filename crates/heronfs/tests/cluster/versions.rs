@@ -210,6 +210,59 @@ fn undelete_omits_only_the_journals_that_their_database_outlived() {
 }
 
 #[test]
+fn repeated_undelete_restores_the_journal_of_an_unchanged_database() {
+    let cluster = TestCluster::start(3);
+    for (directory, is_changed) in [("/data/unchanged", false), ("/data/changed", true)] {
+        let paths = ["db", "db-wal"].map(|name| format!("{directory}/{name}"));
+        for path in &paths {
+            cluster.put(path, b"content");
+        }
+        cluster.run(&["rm", "-r", directory]).expect_success();
+        cluster.run(&["undelete", &paths[0]]).expect_success();
+        if is_changed {
+            cluster.put(&paths[0], b"new content");
+        }
+        cluster.run(&["undelete", "-r", directory]).expect_success();
+        assert_eq!(cluster.list_paths(directory), paths[..if is_changed { 1 } else { 2 }]);
+    }
+}
+
+#[test]
+fn undelete_omits_the_journal_of_an_earlier_recursive_removal() {
+    let cluster = TestCluster::start(3);
+    for names in [&["db", "db-wal"][..], &["db"]] {
+        for name in names {
+            cluster.put(&format!("/data/run/{name}"), b"content");
+        }
+        cluster.run(&["rm", "-r", "/data/run"]).expect_success();
+    }
+    cluster.run(&["undelete", "-r", "/data/run", "--within", "1h"]).expect_success();
+    assert_eq!(cluster.list_paths("/data/run"), ["/data/run/db"]);
+}
+
+#[test]
+fn undelete_of_a_subdirectory_omits_removals_before_that_of_its_parent() {
+    let cluster = TestCluster::start(3);
+    cluster.put("/data/run/deep/kept", b"kept");
+    cluster.put("/data/run/deep/removed", b"removed");
+    cluster.run(&["rm", "/data/run/deep/removed"]).expect_success();
+    cluster.run(&["rm", "-r", "/data/run"]).expect_success();
+    cluster.run(&["undelete", "-r", "/data/run/deep"]).expect_success();
+    assert_eq!(cluster.list_paths("/data/run/deep"), ["/data/run/deep/kept"]);
+}
+
+#[test]
+fn undelete_prefers_a_file_to_the_directory_that_it_followed() {
+    let cluster = TestCluster::start(3);
+    cluster.put("/data/run/output/part", b"part");
+    cluster.run(&["rm", "-r", "/data/run/output"]).expect_success();
+    cluster.put("/data/run/output", b"whole");
+    cluster.run(&["rm", "/data/run/output"]).expect_success();
+    cluster.run(&["undelete", "-r", "/data/run", "--within", "1h"]).expect_success();
+    cluster.assert_content("/data/run/output", b"whole");
+}
+
+#[test]
 fn undelete_reports_a_tree_whose_first_removals_are_discarded() {
     let cluster = TestCluster::start(3);
     cluster.put("/data/run/discarded", b"discarded");

@@ -43,12 +43,21 @@ pub fn find_sequence_start(removals: &[RetiredEntry]) -> usize {
         if removals[index].entry.created <= current.time {
             last_write = last_write.max(removals[index].entry.created);
         }
-        if let RetirementCause::RecursiveRemoval(node_id) = current.cause {
+        let pause = measure_interval(previous.time, current.time);
+        if let RetirementCause::RecursiveRemoval(_) = current.cause {
             if previous.cause == current.cause {
+                // The directory has outlived an interrupted command, which was undone since.
+                if pause >= MAX_PAUSE && paths.contains(&previous.path) {
+                    return index;
+                }
                 continue;
             }
-            let top = removals[index..].iter().find(|removal| removal.entry.node_id() == node_id);
-            if top.is_some_and(|top| previous.path.strip_prefix(&top.retirement.path).is_some()) {
+            // The command's own directory is not listed if it is above the restored tree.
+            let contains_previous = |RetiredEntry { retirement, .. }: &RetiredEntry| {
+                retirement.cause == current.cause
+                    && previous.path.strip_prefix(&retirement.path).is_some()
+            };
+            if removals[index..].iter().any(contains_previous) {
                 return index;
             }
         }
@@ -56,7 +65,6 @@ pub fn find_sequence_start(removals: &[RetiredEntry]) -> usize {
         if paths.contains(&previous.path) {
             return index;
         }
-        let pause = measure_interval(previous.time, current.time);
         let cleanup = measure_interval(last_write, previous.time);
         let pause_limit = cleanup.max(longest_pause) * CLEANUP_PAUSE_FACTOR;
         if last_write > previous.time || pause >= pause_limit.clamp(MIN_CLEANUP_PAUSE, MAX_PAUSE) {
@@ -71,6 +79,7 @@ pub fn find_sequence_start(removals: &[RetiredEntry]) -> usize {
 mod tests {
     use heronfs_proto::index::{Entry, EntryKind, NodeId, Retirement, VersionId};
 
+    use super::super::{Selector, select_entries};
     use super::*;
 
     /// `times` are those of the commit and of the removal of each entry, in milliseconds.
@@ -138,5 +147,24 @@ mod tests {
         assert_eq!(find_sequence_start(&removals), 0);
         removals[2].retirement.path = "tree".parse().unwrap();
         assert_eq!(find_sequence_start(&removals), 1);
+    }
+
+    #[test]
+    fn recursive_removal_excludes_an_interrupted_one_that_was_undone() {
+        let remote = &"/data/tree".parse().unwrap();
+        let selector = Selector { remote, recursive: true, at: None, since: None };
+        for (first_removal_ms, expected_start) in [(10_000, 1), (59_000, 0)] {
+            let times = [(0, first_removal_ms), (59_500, 60_000), (0, 60_010)];
+            let mut removals = build_removals(&times);
+            for removal in &mut removals {
+                removal.retirement.cause = RetirementCause::RecursiveRemoval(NodeId(2));
+            }
+            assert_eq!(find_sequence_start(&removals), 0);
+            removals[1].retirement.path = removals[0].retirement.path.clone();
+            assert_eq!(find_sequence_start(&removals), expected_start);
+            let (_, entries) = select_entries(removals, &selector).unwrap();
+            let versions = Vec::from_iter(entries.values().map(|entry| entry.version));
+            assert_eq!(versions, [VersionId(1), VersionId(2)], "an older version is restored");
+        }
     }
 }
