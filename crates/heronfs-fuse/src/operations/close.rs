@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use fuser::Errno;
+use futures::future::join;
 use heronfs_client::Error;
 
 use super::{Descriptor, FileSystem};
@@ -47,7 +48,10 @@ impl FileSystem {
     ) -> Result<()> {
         let inode = self.get_inode(inode_number)?;
         let commit = self.commit_at_close(&inode, handle_id, caller);
-        self.release_record_locks(&inode, Holder::Record(caller.lock_owner.0), commit).await?;
+        let release =
+            self.release_record_locks(&inode, Holder::Record(caller.lock_owner.0), commit);
+        // Both must start before the caller can get `EINTR`.
+        join(release, self.write_back_at_close(&inode, handle_id)).await.0?;
         if inode.lock_state().draft.is_some() {
             self.check_detachment();
         }

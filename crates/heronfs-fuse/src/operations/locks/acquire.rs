@@ -324,6 +324,9 @@ impl FileSystem {
             if request.required_length.is_some_and(|it| inode.lock_state().has_other_length(it)) {
                 return Err(Refusal::File(Errno::EAGAIN));
             }
+            if lock.mode == LockMode::Exclusive {
+                Box::pin(self.write_back_before_grant(inode, node_lock, lock)).await;
+            }
             // Programs compare `fstat` with `stat` to check that they have locked the right file.
             // A SQLite writer does so while readers lock other ranges.
             let held_mode = self.locks.lock().table.get_required_mode(&reference.target);

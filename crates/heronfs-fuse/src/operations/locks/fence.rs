@@ -1,7 +1,6 @@
 //! What an exclusive lock means for the other files of the mount: each change that the mount accepts
 //! under it is committed before the next holder's grant, or never.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use fuser::Errno;
@@ -11,6 +10,7 @@ use heronfs_proto::BootTime;
 use heronfs_proto::index::IndexError;
 
 use super::holders::{Holders, Relation};
+use super::mappings::LastClose;
 use super::outage::is_outage;
 use super::{FileSystem, LockedFile, MountLocks, get_lock_target};
 use crate::errno::{Result, translate_error};
@@ -21,8 +21,9 @@ use crate::processes::{read_ancestry, read_process_id};
 
 /// Exists from an exclusive grant until the file has no exclusive lock, not even a lost one.
 pub(super) struct Fence {
-    holders: Holders,
+    pub holders: Holders,
     volume_fence: VolumeFence,
+    pub last_close: Option<LastClose>,
     /// Whether the lock was lost at the last report of a failure.
     reported_loss: Option<bool>,
 }
@@ -73,17 +74,12 @@ impl FileSystem {
         let ancestor_ids = if is_known { None } else { read_ancestry(lock.process_id) };
         let mut locks = self.locks.lock();
         let fence = locks.fences.entry(target).or_insert_with(|| Fence {
-            holders: Holders {
-                node_lock: node_lock.clone(),
-                granted_at: BootTime::now(),
-                inode_number: inode.number,
-                process_ids: BTreeSet::new(),
-                ancestor_ids: BTreeSet::new(),
-                relations: Arc::default(),
-            },
+            holders: Holders::new(node_lock.clone(), inode.number),
             volume_fence: VolumeFence::new(node_lock.clone()),
+            last_close: None,
             reported_loss: None,
         });
+        fence.last_close = None;
         *file.granted_at.lock() = Some(fence.holders.granted_at);
         fence.holders.process_ids.extend(opener_id.into_iter().chain([lock.process_id]));
         fence.holders.ancestor_ids.extend(ancestor_ids.into_iter().flatten());
@@ -192,7 +188,10 @@ impl FileSystem {
         let holders = {
             let locks = self.locks.lock();
             match locks.fences.get(target).filter(|_| locks.has_unused_fence(target)) {
-                Some(fence) => fence.holders.clone(),
+                Some(fence) => Holders {
+                    is_written_back: fence.last_close.as_ref().is_some_and(|it| it.has_released),
+                    ..fence.holders.clone()
+                },
                 None => return Ok(()),
             }
         };
@@ -286,7 +285,9 @@ impl FileSystem {
         if find_relation_for_commit(holders, inode) < Relation::Holder {
             return self.commit_other_draft(inode, holders, must_fail, false).await;
         }
-        self.write_back_pages(inode).await;
+        if !holders.is_written_back || holders.node_lock.is_lost() {
+            self.write_back_pages(inode).await;
+        }
         let result = self.commit_other_draft(inode, holders, must_fail, true).await;
         match has_general_failure(&[result]) {
             true => result,

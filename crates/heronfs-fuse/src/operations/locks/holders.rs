@@ -22,6 +22,8 @@ const PRUNE_INTERVAL: usize = 4096;
 pub(super) struct Holders {
     pub node_lock: Arc<NodeLock>,
     pub granted_at: BootTime,
+    /// Their drafts have each store that they made under the lock.
+    pub is_written_back: bool,
     /// The inode of the first grant.
     pub inode_number: u64,
     /// The processes that took a lock or opened its descriptor, which their descendants can inherit.
@@ -44,6 +46,21 @@ pub(super) enum Relation {
 }
 
 impl Holders {
+    /// Returns holders without a process, whose grant through `inode_number` is now.
+    pub(super) fn new(node_lock: Arc<NodeLock>, inode_number: u64) -> Self {
+        let (process_ids, ancestor_ids, relations) = Default::default();
+        let (granted_at, is_written_back) = (BootTime::now(), false);
+        Self {
+            node_lock,
+            granted_at,
+            is_written_back,
+            inode_number,
+            process_ids,
+            ancestor_ids,
+            relations,
+        }
+    }
+
     /// Returns `None` if `thread_id` is ending or has ended, and was no holder.
     fn find_relation(&self, thread_id: u32) -> Option<Relation> {
         let is_holder = |id: &u32| self.process_ids.contains(id);

@@ -11,6 +11,7 @@ mod expiry;
 mod fairness;
 mod fence;
 mod holders;
+mod mappings;
 mod observed_length;
 mod outage;
 mod release;

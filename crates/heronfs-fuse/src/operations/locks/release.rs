@@ -67,6 +67,7 @@ impl FileSystem {
         self.check_descriptors(inode);
         let is_selected = |lock: &Lock| lock.handle_id == handle_id;
         let Some(reference) = self.remove_locks(inode, WHOLE_FILE, is_selected) else { return };
+        self.record_release_at_close(inode, &reference.target, handle_id);
         tokio::spawn(async move {
             let file = &reference.file;
             if reference.file_system.prepare_delayed_release(&reference).await {

@@ -1,0 +1,85 @@
+"""Which stores into the mapping of another file the release of a lock commits.
+
+No process starts while it is mapped: the `close` of the inherited descriptor would commit it.
+"""
+
+import fcntl
+import mmap
+import os
+from contextlib import ExitStack
+
+import pytest
+
+from lock_helpers import LockProcess, run_local_call
+from mount_helpers import map_without_descriptor
+
+
+@pytest.fixture
+def child():
+    with LockProcess() as process:
+        yield process
+
+
+@pytest.fixture
+def mapping(directory, second_directory, child):
+    for name in "data", "lock":
+        directory.write_remote(name, b"a")
+    with open(directory / "data", "r+b") as data, mmap.mmap(data.fileno(), 0) as mapping:
+        yield mapping
+
+
+def take_lock(directory) -> int:
+    descriptor = os.open(directory / "lock", os.O_RDWR)
+    fcntl.flock(descriptor, fcntl.LOCK_EX)
+    return descriptor
+
+
+def read_under_lock(directory) -> bytes:
+    with open(directory / "lock") as lock:
+        fcntl.flock(lock, fcntl.LOCK_SH)
+        return (directory / "data").read_bytes()
+
+
+@pytest.mark.parametrize("is_child", [False, True])
+def test_unlock_commits_no_store_from_before_the_grant(
+    directory, second_directory, child, mapping, is_child
+):
+    call = child.run_call if is_child else run_local_call
+    lock = call("open", str(directory / "lock"), os.O_RDWR)
+    for is_under_lock, expected in (False, b"a"), (True, b"c"):
+        mapping[:] = b"b"
+        assert call("wait_for_lock", lock, "flock", "EX") is None
+        if is_under_lock:
+            mapping[:] = b"c"
+        assert call("set_lock", lock, "flock", "UN") is None
+        assert read_under_lock(second_directory) == expected
+    call("close", lock)
+
+
+def test_close_commits_no_later_store(directory, second_directory, mapping):
+    mapping[:] = b"b"
+    for _ in range(5):
+        os.close(take_lock(directory))
+        mapping[:] = b"c"
+        assert read_under_lock(second_directory) == b"a"
+
+
+@pytest.mark.parametrize("end", ["close", "unlock", "munmap"])
+def test_store_after_the_close_of_a_duplicate_is_committed(
+    directory, second_directory, mapping, end
+):
+    with ExitStack() as stack:
+        lock = take_lock(directory)
+        if end == "munmap":
+            assert stack.enter_context(map_without_descriptor(lock, 1))[0] == b"a"
+            os.close(lock)
+        else:
+            os.close(os.dup(lock))
+        if end == "close":
+            stack.callback(os.close, lock)
+        mapping[:] = b"b"
+        if end == "unlock":
+            fcntl.flock(lock, fcntl.LOCK_UN)
+    assert read_under_lock(second_directory) == b"b"
+    if end == "unlock":
+        os.close(lock)
