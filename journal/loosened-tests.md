@@ -109,3 +109,7 @@ A seventh model read them. Tests that are not listed were refactored or extended
 | `test_repeated_get_follows_the_permissions_of_its_root` | Its step that opens the root again became the expected failure `test_repeated_get_opens_its_root_with_the_source`. | Weaker, and not restored. That behavior [exposed a private backup](bugs/repeated-get-opens-private-backup.md), and 9e1822f never had it. The closing step and the check of another source are as strict. |
 | `test_lookup_does_not_move_an_untouched_mapping_to_a_replacement` | Both cases call `flock(LOCK_UN)`, and one takes a lock first. | The case without a lock no longer had a descriptor that had never sent a lock request. It has one again. |
 | `test_wal_index_is_refused_while_two_inodes_of_its_database_are_locked` | Its files have 2 bytes instead of 3. | As strict. Both versions still have one length. |
+| `conflicting_forced_recoveries_keep_their_logs_until_the_administrator_selects_one` | The refused command must get `Failed` instead of `Unavailable`. | As strict for the new reply, but any failure passed. It now also checks the message. |
+| `test_fatal_signal_ends_the_wait_for_the_cluster`, an expected failure | It makes up to 10 attempts. | Stricter: a fix must end all 10 waits. |
+| `test_removed_grant_on_a_locked_volume_fails_no_change_in_another`, an expected failure | It makes one call after the lease instead of 120 in a minute. | As strict. A passing test on the same mounts shows that the lease has ended. |
+| The expected failures for io_uring and `sendfile` at the old end | `test_read_at_the_old_end_fails` replaces them, and allows 20 s more for the first error. | Stricter in its calls and offsets. Neither form checks the bound of 10 s. |

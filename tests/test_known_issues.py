@@ -14,7 +14,7 @@ from local_cluster import BINARY, TIMEOUT_S, start_cluster, wait_until
 from lock_helpers import LockProcess
 from mount_helpers import MIB, create_directory
 from s3_helpers import BUCKET, list_keys
-from test_local_files import put_from_pipe
+from test_local_files import KERNEL_VERSION, put_from_pipe
 from test_mount_asynchronous_io import CURRENT_POSITION, IORING_OP_READ, run_io_uring
 from test_mount_open_files import RWF_NOAPPEND
 from test_s3_mapping import get_content_headers
@@ -152,6 +152,16 @@ def test_put_finds_a_killed_producer_on_a_hard_link_of_its_fifo(cluster, prefix,
         exit_code = put_from_pipe(cluster, prefix, pipe).returncode
     assert exit_code in (0, 1)
     check_equal(exit_code, 1)
+
+
+@expect_failure(reason="`put` cannot know that a script has recovered")
+@pytest.mark.skipif(KERNEL_VERSION < (6, 15), reason="the kernel keeps no status for a pidfd")
+def test_put_accepts_the_output_of_a_script_that_recovers_from_a_killed_stage(cluster, prefix):
+    script = '(sh -c "head -c 4M /dev/zero; kill -9 \\$\\$" | cat || true; echo end) | "$@"'
+    argv = ["bash", "-c", script, "bash", BINARY, "put", "-", f"/data/{prefix}"]
+    result = subprocess.run(argv, env=cluster.environment, timeout=TIMEOUT_S)
+    assert result.returncode in (0, 1)
+    check_equal(result.returncode, 0)
 
 
 @expect_failure(reason="a writer's standard input need not be the source of its output")

@@ -28,4 +28,5 @@
   with `fsync`, takes 1.7 to 4.0 s instead of 0.6 to 0.7. In one run, 2,000 reads of 400 bytes took 1.6 s into other memory and 11.8 s into a mapping,
   instead of 0.4 and 0.2 s. Not measured: each `stat` of such a file is a round trip to the watchdog, and each writeback opens the file.
 - **Tests:** `test_mount_pinned_pages.py`. Expected to fail: `test_second_mapping_keeps_the_destination_of_a_read_from_another_mount`,
-  `test_second_mapping_keeps_the_destination_of_an_asynchronous_read`, `test_second_mapping_keeps_the_destination_of_an_invisible_process`.
+  `test_second_mapping_keeps_the_destination_of_an_asynchronous_read`, `test_second_mapping_keeps_the_destination_of_an_invisible_process`,
+  `test_pause_of_the_daemon_keeps_the_destination_of_an_asynchronous_read`.

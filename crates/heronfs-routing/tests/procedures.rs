@@ -583,6 +583,24 @@ fn lookup_in_a_split_ring_asks_the_seeds_of_the_other_part() {
 }
 
 #[test]
+#[should_panic(expected = "no seed leads to the other part")]
+fn lookup_finds_holders_in_a_part_of_a_split_ring_without_a_seed() {
+    let ([first, second], mut driver) = (split_ring(), ScriptedDriver::default());
+    let blob_id = BlobId { volume_id: VolumeId(1), epoch: 0, sequence: 0 };
+    let segment_id = SegmentId { blob_id, index: 0 };
+    let router = Router::new(vec![build_contact(0).address]);
+    let lookup = Lookup::for_holders(driver.now, &router, segment_id, TIMEOUT, 4);
+    let (outcome, _) = run_with_delays(&mut driver, lookup, |target, request| {
+        let is_first = first.peers.contains(&build_contact(target.address.port()));
+        let ring = if is_first { &first } else { &second };
+        ring.answer_with_relay(&mut BTreeMap::new(), target, request)
+    });
+    let Ok(Answer::Holders(holders)) = outcome else { panic!("{outcome:?} has no holders") };
+    let expected = second.list_swarm(segment_id.ring_key())[0];
+    assert!(holders.iter().any(|it| it.contact == expected), "no seed leads to the other part");
+}
+
+#[test]
 fn repeated_lookup_merges_the_holders_of_both_parts_of_a_split_ring() {
     let ([first, second], mut driver) = (split_ring(), ScriptedDriver::default());
     let blob_id = BlobId { volume_id: VolumeId(1), epoch: 0, sequence: 0 };

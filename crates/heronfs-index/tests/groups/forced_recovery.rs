@@ -222,7 +222,8 @@ fn conflicting_forced_recoveries_keep_their_logs_until_the_administrator_selects
             let request = GroupRequest::ForceRecovery(cluster.get_key());
             let token = cluster.send_group_request(peer, Role::Admin, request);
             let response = cluster.wait_for_reply(token);
-            assert!(matches!(response, Response::Failed(_)), "{response:?}");
+            let Response::Failed(message) = response else { panic!("{response:?} is no failure") };
+            assert!(message.contains("two conflicting logs"), "seed {seed}: {message}");
         }
 
         let mut sides = [(EARLIER_PEERS, "earlier"), (LATER_PEERS, "later")];

@@ -24,6 +24,18 @@ fn assert_recovery(mut cluster: Cluster) {
 }
 
 #[test]
+#[should_panic(expected = "the recovery waits")]
+fn group_of_four_survives_a_restart_while_another_voter_is_off() {
+    let mut cluster = Cluster::with_group(7, 4);
+    cluster.power_off(3);
+    cluster.run_for(seconds(30));
+    cluster.write(0, "a").unwrap();
+    cluster.restart_all(&[0]);
+    cluster.run_for(seconds(10));
+    assert_recovery(cluster);
+}
+
+#[test]
 fn group_recovers_from_a_power_cut_with_lagging_voters() {
     for holder_count in [1, 2] {
         assert_recovery(cut_power_with_lagging_voters(holder_count).0);
