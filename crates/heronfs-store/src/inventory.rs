@@ -56,6 +56,17 @@ impl Inventory {
         chunk_ids
     }
 
+    /// Returns the last chunk before `cursor`, or the last of all without one.
+    pub fn find_chunk_before(&self, cursor: Option<ChunkId>) -> Option<ChunkId> {
+        let last_segment = cursor.map_or(Unbounded, |chunk_id| Included(chunk_id.segment_id()));
+        let is_before = |chunk_id: &ChunkId| cursor.is_none_or(|cursor| *chunk_id < cursor);
+        let full_id = (self.full_chunks.range((Unbounded, last_segment)).rev()).find_map(
+            |(segment_id, &chunks)| segment_id.list_chunks(chunks).filter(is_before).last(),
+        );
+        let mut others = self.other_lengths.range((Unbounded, cursor.map_or(Unbounded, Excluded)));
+        full_id.max(others.next_back().map(|(&chunk_id, _)| chunk_id))
+    }
+
     /// Adds or replaces a chunk, and returns its previous length.
     pub fn insert_chunk(&mut self, chunk_id: ChunkId, length: u32) -> Option<u32> {
         let previous_length = self.remove_chunk(chunk_id);
@@ -112,6 +123,9 @@ mod tests {
                 prop_assert!(chunk_ids.eq(expected.keys().copied()));
                 let following_ids = expected.keys().copied().filter(|&id| id > chunk_id).take(2);
                 prop_assert!(following_ids.eq(inventory.list_chunks_after(Some(chunk_id), 2)));
+                let previous_id = expected.keys().copied().rfind(|&id| id < chunk_id);
+                prop_assert_eq!(inventory.find_chunk_before(Some(chunk_id)), previous_id);
+                prop_assert_eq!(inventory.find_chunk_before(None), expected.keys().copied().max());
             }
         }
     }

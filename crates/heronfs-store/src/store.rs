@@ -165,6 +165,11 @@ impl Store {
         self.0.inventory.lock().list_chunks_after(cursor, max_count)
     }
 
+    /// Returns the last durable chunk before `cursor`, or the last of all without one, from memory.
+    pub fn find_chunk_before(&self, cursor: Option<ChunkId>) -> Option<ChunkId> {
+        self.0.inventory.lock().find_chunk_before(cursor)
+    }
+
     /// Returns the length of `chunk_id` if it is durable, from memory.
     pub fn get_chunk_length(&self, chunk_id: ChunkId) -> Option<u32> {
         self.0.inventory.lock().get_length(chunk_id)

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use heronfs_exchange::DiskClass;
 use heronfs_proto::ChunkId;
 use heronfs_proto::codec::{decode_record, encode_record};
-use heronfs_store::write_file_atomically;
+use heronfs_store::{Store, write_file_atomically};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
@@ -42,8 +42,17 @@ impl Position {
     }
 }
 
-/// Checks the chunks evenly spread over `period`. Without a position in `data_directory`, it starts
-/// after `initial_cursor`.
+/// Returns the chunk to check after `cursor`, and whether that starts a pass. The order is descending:
+/// new blobs have higher IDs, so an ascending pass would not end while a volume gets enough of them.
+fn find_next_chunk(store: &Store, cursor: Option<ChunkId>) -> (Option<ChunkId>, bool) {
+    match store.find_chunk_before(cursor) {
+        None => (store.find_chunk_before(None), true),
+        chunk_id => (chunk_id, false),
+    }
+}
+
+/// Checks the chunks evenly spread over `period`. If `data_directory` has no position but there is an
+/// `initial_cursor` of an earlier release, whose order was ascending, a whole pass is due at once.
 pub(super) async fn run_background_scrub(
     plane: Arc<DataPlane>,
     data_directory: PathBuf,
@@ -54,8 +63,8 @@ pub(super) async fn run_background_scrub(
     let read_path = path.clone();
     let record = plane.disk.run_blocking(Priority::Background, |_| std::fs::read(read_path)).await;
     let mut stored: Option<Position> = record.ok().and_then(|record| decode_record(&record).ok());
-    let mut position =
-        stored.unwrap_or(Position { cursor: initial_cursor, due_at: SystemTime::now() });
+    let due_at = initial_cursor.map_or_else(SystemTime::now, |_| SystemTime::UNIX_EPOCH);
+    let mut position = stored.unwrap_or(Position { cursor: None, due_at });
     let min_delay = Duration::from_secs_f64(store.chunk_size().bytes() as f64 / MAX_RATE);
     let update_interval = (period / 1000).min(MAX_UPDATE_INTERVAL).max(min_delay);
     let (mut next_write_at, mut pass_chunk_count) = (Instant::now(), 0);
@@ -66,11 +75,10 @@ pub(super) async fn run_background_scrub(
         let next_time = position.get_next_time(now, period, pass_chunk_count);
         let delay = next_time.duration_since(now).unwrap_or_default();
         if delay.is_zero() {
-            let find_next_chunk = |cursor| store.list_chunks_after(cursor, 1).pop();
-            let cursor = find_next_chunk(position.cursor).or_else(|| {
+            let (cursor, is_new_pass) = find_next_chunk(store, position.cursor);
+            if is_new_pass {
                 pass_chunk_count = 0;
-                find_next_chunk(None)
-            });
+            }
             if let Some(chunk_id) = cursor {
                 plane.verify_chunk(DiskClass::Idle, chunk_id).await;
             }
@@ -92,7 +100,32 @@ pub(super) async fn run_background_scrub(
 
 #[cfg(test)]
 mod tests {
+    use heronfs_proto::hash_tree::{hash_blocks, merge_hashes};
+    use heronfs_proto::{BlobId, VolumeId};
+    use tokio::runtime::Handle;
+
     use super::*;
+
+    #[tokio::test]
+    async fn scrub_returns_to_an_old_chunk_although_each_step_sees_a_new_one() {
+        let (_directory, plane, _commands) = DataPlane::create_for_test(&Handle::current());
+        let store = plane.disk.store();
+        let write_chunk = |sequence| {
+            let blob_id = BlobId { volume_id: VolumeId(1), epoch: 1, sequence };
+            let chunk_id = ChunkId { blob_id, index: 0 };
+            let chunk_hash = merge_hashes(&hash_blocks(store.chunk_size(), 0, b"content"));
+            store.write_chunk(chunk_id, b"content", chunk_hash).unwrap();
+            chunk_id
+        };
+        let old_id = Some(write_chunk(0));
+        let mut cursor = old_id;
+        let has_returned = (1..=4).any(|sequence| {
+            write_chunk(sequence);
+            cursor = find_next_chunk(store, cursor).0;
+            cursor == old_id
+        });
+        assert!(has_returned, "the pass does not end");
+    }
 
     #[test]
     fn scrub_catches_up_by_at_most_one_pass_and_follows_a_clock_that_was_set_back() {
