@@ -80,12 +80,16 @@ def test_metadata_is_stored_copied_and_replaced(s3, prefix):
     copy = {"Bucket": BUCKET, "Key": f"{prefix}/b", "CopySource": f"{BUCKET}/{prefix}/a"}
     s3.copy_object(**copy)
     response = s3.get_object(Bucket=BUCKET, Key=f"{prefix}/b")
+    # A copy whose commit takes over 1 s also reports its modification time.
+    response["Metadata"].pop("mtime", None)
     assert {name: response[name] for name in headers} == headers
     response = s3.get_object(Bucket=BUCKET, Key=f"{prefix}/b", ResponseContentType="text/plain")
     assert response["ContentType"] == "text/plain"
 
     s3.copy_object(**copy, MetadataDirective="REPLACE", Metadata={"new": "1"})
-    assert s3.head_object(Bucket=BUCKET, Key=f"{prefix}/b")["Metadata"] == {"new": "1"}
+    metadata = s3.head_object(Bucket=BUCKET, Key=f"{prefix}/b")["Metadata"]
+    metadata.pop("mtime", None)
+    assert metadata == {"new": "1"}
     with expect_error("PreconditionFailed"):
         s3.copy_object(**copy, CopySourceIfMatch='"other"')
 

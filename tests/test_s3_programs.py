@@ -2,14 +2,15 @@
 
 import os
 import subprocess
+import time
 
 import numpy
 import pytest
 import s3fs
 import zarr
 
-from local_cluster import TIMEOUT_S
-from s3_helpers import BUCKET, list_keys
+from local_cluster import TIMEOUT_S, wait_until
+from s3_helpers import BUCKET, list_keys, read_object
 
 
 def run_program(*arguments):
@@ -143,3 +144,42 @@ def test_aws_cli_sync_downloads_a_change_that_keeps_the_size(s3, prefix, tmp_pat
         s3.put_object(Bucket=BUCKET, Key=f"{prefix}/file", Body=content)
         run_program("aws", "s3", "sync", f"s3://{BUCKET}/{prefix}", tmp_path)
     assert (tmp_path / "file").read_bytes() == b"new"
+
+
+def test_rclone_keeps_a_local_edit_that_is_newer_than_a_restored_object(
+    s3, cluster, prefix, tmp_path
+):
+    root, names = f"/{BUCKET}/{prefix}", ["undelete", "restore", "cp", "mv"]
+    for name in ["undelete", "restore", "original"]:
+        s3.put_object(Bucket=BUCKET, Key=f"{prefix}/{name}/file", Body=b"old")
+    head = s3.head_object(Bucket=BUCKET, Key=f"{prefix}/original/file")
+    assert head["Metadata"] == {}
+    edit_time = head["LastModified"].timestamp() + 2
+    for name in names:
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "file").write_bytes(b"edited")
+        os.utime(tmp_path / name / "file", (edit_time, edit_time))
+    wait_until(lambda: time.time() > edit_time + 1.1, "the second after the edit")
+    cluster.run("rm", "-r", f"{root}/undelete")
+    cluster.run("undelete", "-r", f"{root}/undelete")
+    cluster.run("put", "-", f"{root}/restore/file")
+    cluster.run("restore", f"{root}/restore/file")
+    cluster.run("cp", "-r", f"{root}/original", f"{root}/cp")
+    cluster.run("mv", f"{root}/original", f"{root}/mv")
+    run_program("rclone", "copy", "--update", f"heron:{BUCKET}/{prefix}", tmp_path)
+    contents = {name: (tmp_path / name / "file").read_bytes() for name in names}
+    assert contents == dict.fromkeys(names, b"edited")
+    assert "mtime" in s3.get_object(Bucket=BUCKET, Key=f"{prefix}/mv/file")["Metadata"]
+
+
+@pytest.mark.xfail(strict=True, reason="a restored object is newer than the local file")
+def test_aws_cli_sync_uploads_an_edit_that_precedes_an_undelete(s3, cluster, prefix, tmp_path):
+    s3.put_object(Bucket=BUCKET, Key=f"{prefix}/file", Body=b"old")
+    (tmp_path / "file").write_bytes(b"new")
+    edit_time = time.time()
+    os.utime(tmp_path / "file", (edit_time, edit_time))
+    wait_until(lambda: time.time() > edit_time + 1, "the second after the edit")
+    cluster.run("rm", f"/{BUCKET}/{prefix}/file")
+    cluster.run("undelete", f"/{BUCKET}/{prefix}/file")
+    run_program("aws", "s3", "sync", tmp_path, f"s3://{BUCKET}/{prefix}")
+    assert read_object(s3, f"{prefix}/file") == b"new"

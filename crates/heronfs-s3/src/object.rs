@@ -5,7 +5,7 @@ pub(crate) mod last_modified;
 mod stored_hashes;
 
 use std::collections::BTreeMap;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use heronfs_client::Client;
 use heronfs_proto::codec::encode;
@@ -215,13 +215,29 @@ pub(crate) async fn fetch_headers(
     Ok(headers)
 }
 
+fn insert_mtime_header(headers: &mut HeaderMap, entry: &Entry) {
+    let value = HeaderValue::try_from(format_mtime(entry.modified));
+    headers.extend(value.map(|value| (HeaderName::from_static(MTIME_HEADER), value)));
+}
+
+/// Adds the modification time of `entry` unless `last_modified` stands for it. A restore, a `cp` and the
+/// rename of a parent advance only the latter. That of a CopyObject is taken just before its commit.
+pub(crate) fn add_distinct_mtime(headers: &mut HeaderMap, entry: &Entry, last_modified: UnixTime) {
+    let difference = entry.modified.truncate_to_second().0.abs_diff(last_modified.0);
+    if entry.is_file()
+        && Duration::from_nanos(difference) > Duration::from_secs(1)
+        && !headers.contains_key(MTIME_HEADER)
+    {
+        insert_mtime_header(headers, entry);
+    }
+}
+
 pub(crate) fn build_headers(entry: &Entry, has_content_headers: bool) -> HeaderMap {
     let mut headers = HeaderMap::new();
     headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/octet-stream"));
     // `LastModified` is the modification time only of an unchanged upload, so rclone needs this.
     if entry.is_file() && (entry.etag.is_none() || entry.changed() != entry.created) {
-        let value = HeaderValue::try_from(format_mtime(entry.modified));
-        headers.extend(value.map(|value| (HeaderName::from_static(MTIME_HEADER), value)));
+        insert_mtime_header(&mut headers, entry);
     }
     for (name, value) in entry.metadata.iter().filter(|(name, _)| is_stored_header(name)) {
         if is_content_header(name) && !has_content_headers {

@@ -19,7 +19,8 @@ use crate::error::{convert_error, is_missing_object};
 use crate::guard::get_header;
 use crate::object::last_modified::fetch_modified_second;
 use crate::object::{
-    ObjectKey, STORED_HEADERS, build_headers, check_version_id, fetch_headers, get_etag,
+    ObjectKey, STORED_HEADERS, add_distinct_mtime, build_headers, check_version_id, convert_time,
+    fetch_headers, get_etag,
 };
 
 const HEAD_CONTENT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -150,6 +151,7 @@ pub(crate) async fn get_object(
 
     // For GetObject, `s3s` adds the overrides itself.
     let mut headers = fetch_headers(client, &key, entry).await?;
+    add_distinct_mtime(&mut headers, entry, last_modified);
     headers.insert(ACCEPT_RANGES, HeaderValue::from_static("bytes"));
     for name in parse_header_overrides(&request.uri)?.keys() {
         headers.remove(name);
@@ -160,7 +162,7 @@ pub(crate) async fn get_object(
         content_range: selection.content_range,
         parts_count: selection.part_count,
         e_tag: Some(get_etag(entry)),
-        last_modified: Some(last_modified),
+        last_modified: Some(convert_time(last_modified)),
         ..Default::default()
     };
     Ok(S3Response::with_headers(output, headers))
@@ -176,18 +178,20 @@ pub(crate) async fn head_object(
     let entry = key.get_entry(client).await?;
     check_read_conditions(client, &key.path, &entry, &request.headers).await?;
     let selection = Selection::new(&entry, input.part_number, &request.headers)?;
+    let last_modified = fetch_modified_second(client, &key.path, &entry).await?;
     let output = HeadObjectOutput {
         content_length: selection.get_length(),
         content_range: selection.content_range,
         parts_count: selection.part_count,
         e_tag: Some(get_etag(&entry)),
-        last_modified: Some(fetch_modified_second(client, &key.path, &entry).await?),
+        last_modified: Some(convert_time(last_modified)),
         ..Default::default()
     };
     // Without a body, the headers that only an unavailable content could confirm can be omitted.
     let reader = client.with_timeout(client.timeout().min(HEAD_CONTENT_TIMEOUT));
     let headers = fetch_headers(&reader, &key, &entry).await;
     let mut headers = headers.unwrap_or_else(|_| build_headers(&entry, false));
+    add_distinct_mtime(&mut headers, &entry, last_modified);
     headers.insert(ACCEPT_RANGES, HeaderValue::from_static("bytes"));
     headers.extend(parse_header_overrides(&request.uri)?);
     Ok(S3Response::with_headers(output, headers))

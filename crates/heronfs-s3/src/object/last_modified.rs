@@ -11,10 +11,8 @@ use heronfs_client::{Client, Result};
 use heronfs_proto::index::{Entry, UnixTime};
 use heronfs_proto::path::{RemotePath, VolumePath};
 use s3s::S3Result;
-use s3s::dto::Timestamp;
 
 use crate::error::{convert_error, is_missing_object};
-use crate::object::convert_time;
 
 fn list_parents(path: &VolumePath) -> impl Iterator<Item = VolumePath> + use<> {
     std::iter::successors(path.parent(), VolumePath::parent)
@@ -103,7 +101,7 @@ pub(crate) async fn fetch_modified_second(
     client: &Client,
     path: &RemotePath,
     entry: &Entry,
-) -> S3Result<Timestamp> {
+) -> S3Result<UnixTime> {
     let (mut directories, parent) = (KnownDirectories::default(), path.path.parent());
     directories.fetch_ancestry(client, &path.with_path(parent.unwrap_or(VolumePath::ROOT))).await?;
     let mut time = directories.get_last_modified(&path.path, entry);
@@ -114,5 +112,5 @@ pub(crate) async fn fetch_modified_second(
     {
         time = content_time;
     }
-    Ok(convert_time(time.truncate_to_second()))
+    Ok(time.truncate_to_second())
 }
