@@ -15,7 +15,8 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import BINARY, TIMEOUT_S, pause_processes, wait_until
+from local_cluster import ACCESS_KEY, BINARY, SECRET_KEY, TIMEOUT_S, pause_processes, wait_until
+from s3_helpers import send_request
 from test_s3_mapping import upload_parts
 
 # More than `put -r` opens at once.
@@ -303,6 +304,32 @@ def test_repeated_get_opens_its_root_with_the_source(cluster, prefix, tmp_path):
         cluster.run("put", "-r", source, f"/data/{prefix}")
         cluster.run("get", "-r", f"/data/{prefix}", backup)
     assert backup.stat().st_mode & 0o777 == open_mode
+
+
+def test_get_updates_a_read_only_directory_of_a_backup(cluster, prefix, tmp_path):
+    source, backup = tmp_path / "source", tmp_path / "backup"
+    (source / "raw").mkdir(parents=True)
+    (source / "raw").chmod(0o555)
+    cluster.run("put", "-r", source, f"/data/{prefix}")
+    cluster.run("get", "-r", f"/data/{prefix}", backup)
+    cluster.run("put", "-", f"/data/{prefix}/raw/file", input=b"content")
+    cluster.run("get", "-r", f"/data/{prefix}/raw", backup / "raw")
+    # Root writes the file also without this permission.
+    assert (backup / "raw").stat().st_mode & 0o200
+    assert (backup / "raw/file").read_bytes() == b"content"
+
+
+@pytest.mark.parametrize("command", ["s3", "dashboard"])
+def test_server_runs_without_a_standard_output(cluster, command):
+    argv = ["sh", "-c", 'exec "$@" >&-', "sh", BINARY, command, "--listen", "127.0.0.1:0"]
+    keys = {"HERONFS_S3_ACCESS_KEY": ACCESS_KEY, "HERONFS_S3_SECRET_KEY": SECRET_KEY}
+    with subprocess.Popen(argv, env=cluster.environment | keys, stderr=subprocess.PIPE) as server:
+        try:
+            lines = (re.search(rb"http://[0-9.:]+", line) for line in server.stderr)
+            url = next(filter(None, lines))[0].decode()
+            assert send_request("GET", url)[0] == (403 if command == "s3" else 200)
+        finally:
+            server.kill()
 
 
 def read_descriptor_details(process_id):

@@ -152,6 +152,13 @@ impl Context {
         output.finish()
     }
 
+    /// Like [`Self::print_record`], for a server, which also runs without a standard output.
+    pub fn print_banner(&self, record: &impl Serialize, text: impl Display) {
+        if let Err(error) = self.print_record(record, &text) {
+            print_message(format_args!("{text} ({error})"));
+        }
+    }
+
     /// Prints `record` with `--json`, and otherwise nothing.
     pub fn print_json(&self, record: &impl Serialize) -> Result<(), OutputError> {
         if self.is_json { self.print_record(record, "") } else { Ok(()) }

@@ -21,6 +21,6 @@ pub async fn run(Arguments { listen }: Arguments, context: &Context) -> anyhow::
     let dashboard =
         Dashboard::bind(listen).await.with_context(|| format!("cannot listen on {listen}"))?;
     let url = dashboard.get_url()?;
-    context.print_record(&json!({"url": url}), &url)?;
+    context.print_banner(&json!({"url": url}), &url);
     Ok(dashboard.serve(client).await?)
 }

@@ -106,8 +106,7 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
         .with_context(|| format!("cannot listen on {}", arguments.listen))?;
     let scheme = if tls_config.is_some() { "https" } else { "http" };
     let url = format!("{scheme}://{}", listener.local_addr()?);
-    context
-        .print_record(&json!({"url": url}), format_args!("The S3 endpoint is ready at {url}"))?;
+    context.print_banner(&json!({"url": url}), format_args!("The S3 endpoint is ready at {url}"));
     Server::new(accounts, tls_config).serve(listener, stop_signals.receive()).await;
     Ok(())
 }

@@ -58,6 +58,11 @@ fn mark_root(root: &File, remote: &RemotePath, is_new: bool) -> bool {
     is_new || fgetxattr(root, SOURCE_ATTRIBUTE, &mut actual).is_ok() && actual == expected
 }
 
+/// Adds the write permission of its owner to `directory`.
+fn make_writable(directory: &File) -> io::Result<()> {
+    directory.set_permissions(Permissions::from_mode(directory.metadata()?.mode() | 0o200))
+}
+
 /// Counts the entries below `directory`, without following links.
 fn count_descendants(directory: &Path) -> io::Result<usize> {
     fs::read_dir(directory)?.try_fold(0, |count, entry| {
@@ -183,6 +188,9 @@ pub async fn download_tree(
     };
     if is_own_root {
         download.restrict_directory("", root_entry).await;
+    } else if root_entry.mode & 0o200 == 0 {
+        // The download of a parent has left this directory read-only. If this fails, so do the files.
+        let _ = make_writable(download.root.as_file());
     }
     // A directory is listed before its entries.
     let listing = client.list(remote, true).err_into().and_then(async |listed| {
