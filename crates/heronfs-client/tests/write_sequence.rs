@@ -403,6 +403,26 @@ fn upload_waits_for_missing_peers_but_not_for_full_ones() {
 }
 
 #[test]
+fn peer_that_returns_between_two_lookups_does_not_make_the_cluster_full() {
+    for missing_lookup_count in 1..18 {
+        let swarm_lookup_count = std::cell::Cell::new(0);
+        let answer = |target: Target, request: &Request| {
+            let mut result = answer_call(target, request);
+            if let Request::Locate(subject) | Request::Resolve(subject) = request
+                && let Some(Ok(Response::Location(location))) = &mut result
+            {
+                swarm_lookup_count
+                    .update(|count| count + u32::from(matches!(subject, Subject::Swarm(_))));
+                let peer_count = 2 + u16::from(swarm_lookup_count.get() >= missing_lookup_count);
+                location.answer = Some(Answer::Peers(list_contacts(0..peer_count)));
+            }
+            result
+        };
+        run_upload(&mut ScriptedDriver::default(), (1, Duration::ZERO), answer, |_| true).unwrap();
+    }
+}
+
+#[test]
 fn idle_input_keeps_the_blob_alive_and_notices_its_expiry() {
     let input = (1, Duration::from_secs(3600));
     let mut driver = ScriptedDriver::default();

@@ -22,7 +22,7 @@ use crate::{Error, Result};
 /// The delay before a segment whose placement failed is placed again grows through this range.
 const MIN_PLACEMENT_RETRY_DELAY: Duration = Duration::from_millis(250);
 const MAX_PLACEMENT_RETRY_DELAY: Duration = Duration::from_secs(3);
-/// An upload fails once a swarm has lacked space for this long, in which stale views are refreshed.
+/// An upload fails if a swarm still lacks space after this long, in which stale views are refreshed.
 const FULL_SWARM_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// An instruction to send one chunk. Its result goes to [`BlobUpload::handle_transfer_result`].
@@ -100,6 +100,8 @@ pub struct BlobUpload {
     progress_at: BootTime,
     /// Since when every failure has been a lack of space.
     full_since: Option<BootTime>,
+    /// The time of the most recent failure.
+    failed_at: BootTime,
 }
 
 impl BlobUpload {
@@ -132,6 +134,7 @@ impl BlobUpload {
             last_error: None,
             progress_at: now,
             full_since: None,
+            failed_at: now,
         }
     }
 
@@ -233,16 +236,18 @@ impl BlobUpload {
     }
 
     fn record_failure(&mut self, now: BootTime, cause: String, is_full: bool) {
-        self.last_error = Some(cause);
+        (self.last_error, self.failed_at) = (Some(cause), now);
         self.full_since = is_full.then(|| self.full_since.unwrap_or(now));
     }
 
     /// Backs off with the time since the last progress, so that failing writers do not add load.
     fn draw_retry_time(&self, now: BootTime) -> BootTime {
         let delay = (now - self.progress_at) / 2;
-        now + self
-            .router
-            .add_jitter(delay.clamp(MIN_PLACEMENT_RETRY_DELAY, MAX_PLACEMENT_RETRY_DELAY))
+        let delay = delay.clamp(MIN_PLACEMENT_RETRY_DELAY, MAX_PLACEMENT_RETRY_DELAY);
+        let retry_time = now + self.router.add_jitter(delay);
+        self.get_full_deadline()
+            .filter(|time| *time > now)
+            .map_or(retry_time, |time| time.min(retry_time))
     }
 
     /// Queues the transfer of `chunk_id`, or schedules the placement of its segment at `place_at`.
@@ -384,8 +389,13 @@ impl BlobUpload {
         }
     }
 
+    fn get_full_deadline(&self) -> Option<BootTime> {
+        self.full_since.map(|time| time + FULL_SWARM_TIMEOUT)
+    }
+
     fn get_stall_deadline(&self) -> Option<BootTime> {
-        let full_deadline = self.full_since.map(|time| time + FULL_SWARM_TIMEOUT);
+        // A peer that joins between the lookups of the placement and the swarm looks full once.
+        let full_deadline = self.get_full_deadline().filter(|time| *time <= self.failed_at);
         let deadline = full_deadline.into_iter().chain([self.progress_at + self.timeout]).min();
         deadline.filter(|_| self.unstored_chunk_count > 0)
     }
