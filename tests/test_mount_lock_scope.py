@@ -187,6 +187,19 @@ def test_conflict_of_another_file_does_not_fail_the_release(directory):
     assert directory.read_remote("db") == b"a"
 
 
+@pytest.mark.parametrize("has_read", [False, True])
+def test_grant_lowers_the_length_of_another_inode_unless_that_must_fail(directory, has_read):
+    directory.write_remote("file", b"older")
+    with open(directory / "file", "rb") as earlier, open(os.devnull, "wb") as output:
+        assert not has_read or os.pread(earlier.fileno(), 3, 0) == b"old"
+        directory.write_remote("file", b"new")
+        with open(directory / "file", "rb") as lock:
+            fcntl.flock(lock, fcntl.LOCK_SH)
+            offset = 3 if has_read else 0
+            result = run_local_call("sendfile", output.fileno(), earlier.fileno(), offset, 9)
+    assert result == ("ESTALE" if has_read else 3)
+
+
 def test_reader_without_a_lock_does_not_detach_a_writer_from_it(directory):
     directory.write_remote("file", b"aa")
     with (

@@ -320,7 +320,7 @@ impl FileSystem {
             }
             *reference.file.required_lock.lock() = Some(node_lock.clone());
             self.synchronize_inodes(inode, node_lock, is_raised).await.map_err(Refusal::Index)?;
-            self.lower_kernel_length(inode, lock.process_id).await;
+            self.lower_kernel_lengths(inode, lock).await;
             if request.required_length.is_some_and(|it| inode.lock_state().has_other_length(it)) {
                 return Err(Refusal::File(Errno::EAGAIN));
             }

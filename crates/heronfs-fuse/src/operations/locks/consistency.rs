@@ -14,7 +14,7 @@ use crate::draft::{Draft, DraftKind};
 use crate::errno::{Result, translate_node_error};
 use crate::inode::{Handle, Inode, InodeState, LockUse, LockedInode};
 use crate::kernel_cache::ALL_PAGES;
-use crate::lock_table::WHOLE_FILE;
+use crate::lock_table::{Lock, WHOLE_FILE};
 use crate::operations::commit::build_options;
 
 /// A page read waits this long for outdated descriptors to be locked or closed.
@@ -129,6 +129,27 @@ impl FileSystem {
             self.synchronize_kernel(other).await;
         }
         Ok(())
+    }
+
+    /// Follows [`Self::synchronize_inodes`] for the grant of `lock` through `inode`. Another inode keeps
+    /// its length while one of its handles must fail, because that would read the end of the file instead.
+    pub(super) async fn lower_kernel_lengths(&self, inode: &Arc<Inode>, lock: &Lock) {
+        self.lower_kernel_length(inode, lock.process_id).await;
+        let version = inode.lock_state().entry.version;
+        let mut others = self.lock_inodes().list_inodes_of_node(inode);
+        others.retain(|other| {
+            let mut state = other.lock_state();
+            let outdated_count = state.handles.values().filter(|it| it.is_outdated).count();
+            !Arc::ptr_eq(other, inode)
+                && state.entry.version == version
+                && !state.is_removed
+                && state.handles.values().all(|it| !it.is_stale && it.commit_error.is_none())
+                && state.iter_covered_handles(lock).filter(|it| it.is_outdated).count()
+                    == outdated_count
+        });
+        for other in &others {
+            self.lower_kernel_length(other, lock.process_id).await;
+        }
     }
 
     /// Moves `inode` to `current`, which is `None` if the node was removed.
