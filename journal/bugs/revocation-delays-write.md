@@ -6,8 +6,8 @@
   1. The first request to the index is lost with its connection, so it may have been delivered. A rejection then did not end the call,
      because another voter could still apply the request.
   2. An upload into a spare blob sends no request to the index. It retried its rejected lookups until the timeout.
-- **Fix:** A rejection of the credential ends a request about pending uploads, which is harmless if it is applied later. After a rejected lookup,
-  an upload asks the index for a new capability, so that one seed with a wrong clock cannot end it. Six kinds of S3 write then got 403 within 0.06 s.
+- **Fix:** A rejection by a seed and [most voters](rejecting-seed-ends-upload.md) ends a request about pending uploads, which is harmless if it is
+  applied later. After a rejected lookup, an upload asks the index for a new capability. Six kinds of S3 write then got 403 within 0.06 s.
 - **Not changed:** A mutation whose connection the revocation closes still waits, and its outcome is unknown. The client cannot tell whether the voter
   had read it. That needs a reply of the index in the second before; a later mutation starts with a query.
 - **Cost:** One request to the index for each rejected lookup of an upload.

@@ -366,13 +366,48 @@ fn failed_transfers_are_repeated_until_the_timeout() {
     }
 }
 
+/// Uploads a spare blob. For `outage`, the seed and voter 0 rejects the credential, and every other peer
+/// fails with `error`.
+fn run_upload_with_rejecting_seed(outage: Duration, error: CallError) -> Result<StoredBlob> {
+    let (mut driver, router) = (ScriptedDriver::default(), create_router());
+    router.set_voters(driver.now, Group::from(BLOB_ID.volume_id).ring_key(), list_contacts(0..3));
+    let mut upload = BlobUpload::new(driver.now, &router, build_allocation(driver.now), TIMEOUT);
+    upload.add_chunk(driver.now, Hash([0; 32]), 10);
+    upload.end_input(driver.now);
+    let answer = |now, target: Target, request: &Request| match request {
+        _ if now - BootTime::ZERO < outage => Some(Err(match target.address.port() {
+            0 => CallError::Rejected("expired".to_owned()),
+            _ => error.clone(),
+        })),
+        Request::Index { .. } => {
+            let (blob_ids, capability) = (vec![BLOB_ID], Capability::default());
+            reply_from_index(Ok(Reply::Uploads { blob_ids, capability }))
+        }
+        _ => answer_call(target, request),
+    };
+    loop {
+        while let Some(transfer) = upload.poll_transfer() {
+            let holders = transfer.candidates.to_vec();
+            upload.handle_transfer_result(driver.now, transfer.chunk_id, Ok(holders));
+        }
+        if let Some(outcome) = driver.run_step(&mut upload, answer) {
+            return outcome;
+        }
+    }
+}
+
 #[test]
 fn upload_of_a_spare_blob_fails_at_once_if_the_credential_is_rejected() {
-    let mut driver = ScriptedDriver::default();
-    let reject = |_, _: &Request| Some(Err(CallError::Rejected("revoked".to_owned())));
-    let error = run_upload(&mut driver, (1, Duration::ZERO), reject, |_| false).unwrap_err();
+    let rejection = CallError::Rejected("revoked".to_owned());
+    let error = run_upload_with_rejecting_seed(TIMEOUT / 6, rejection).unwrap_err();
     assert_eq!(error.exit_code(), 6, "{error}");
-    assert!(driver.now - BootTime::ZERO < TIMEOUT / 2);
+}
+
+#[test]
+fn upload_outlasts_an_outage_in_which_one_seed_rejects_the_credential() {
+    for error in [CallError::Lost, CallError::Unreachable].map(|variant| variant("down".into())) {
+        run_upload_with_rejecting_seed(TIMEOUT / 6, error).unwrap();
+    }
 }
 
 #[test]

@@ -1,10 +1,13 @@
 //! The hedged delivery of one request to an index group.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use heronfs_proto::consensus::MIN_VOTER_COUNT;
 use heronfs_proto::control::{Answer, CallError, GroupQuery, Request, Response, Subject, Target};
-use heronfs_proto::index::{Consistency, IndexError, IndexRequest, IndexResponse, Query, Reply};
+use heronfs_proto::index::{
+    Consistency, IndexError, IndexRequest, IndexResponse, Query, Reply, UploadRequest,
+};
 use heronfs_proto::{BootTime, Contact, Identity, RingKey};
 
 use crate::hedging::{DelayCause, HedgeTimer, MAX_HEDGE_DELAY, RELAY_DELAY_FACTOR};
@@ -46,6 +49,8 @@ pub struct IndexCall {
     unasked_targets: Vec<Target>,
     /// The targets that failed since the last hedge. They are not asked again before the next one.
     failed_targets: Vec<Target>,
+    /// The voters that have rejected the handshake.
+    rejecting_targets: BTreeSet<Target>,
     /// A voter refused and the retry budget is empty, so nothing is sent before the next hedge.
     is_backing_off: bool,
     lookup: Option<Lookup>,
@@ -109,6 +114,7 @@ impl IndexCall {
             caller,
             unasked_targets,
             failed_targets: Vec::new(),
+            rejecting_targets: BTreeSet::new(),
             is_backing_off: false,
             lookup: None,
             next_lookup_at: now,
@@ -270,11 +276,20 @@ impl IndexCall {
     /// A refusal is the outcome only if no other voter can still apply the request, or if that is
     /// harmless. A revocation closes the connection, so the request that meets it counts as delivered.
     fn handle_refusal(&mut self, error: RoutingError) {
-        let is_final = matches!(
-            (&self.request, &error),
-            (IndexRequest::Query { .. }, _) | (IndexRequest::Upload(_), RoutingError::Rejected(_))
-        );
-        if self.delivery_count == 0 || is_final {
+        let is_final = match (&self.request, &error) {
+            (IndexRequest::Query { .. }, _) => true,
+            (IndexRequest::Upload(_), RoutingError::Rejected(_))
+                if self.is_rejected_by_voters() =>
+            {
+                true
+            }
+            // One seed with a wrong clock or of another cluster must not end a running upload.
+            (IndexRequest::Upload(UploadRequest::Reserve { .. }), RoutingError::Rejected(_)) => {
+                false
+            }
+            _ => self.delivery_count == 0,
+        };
+        if is_final {
             self.finish(Err(error));
         } else {
             self.last_error = Some(error.to_string());
@@ -284,6 +299,13 @@ impl IndexCall {
     fn handle_missing_volume(&mut self, error: RoutingError) {
         self.existence_error = Some(error.clone());
         self.handle_refusal(error);
+    }
+
+    /// Returns whether a majority of the known voters has rejected the credential.
+    fn is_rejected_by_voters(&self) -> bool {
+        let voters = self.router.list_voters(self.key);
+        let has_rejected = |voter: &&Contact| self.rejecting_targets.contains(&(**voter).into());
+        voters.iter().filter(has_rejected).count() > voters.len() / 2
     }
 
     fn handle_existence_outcome(&mut self, outcome: Result<IndexResponse, RoutingError>) {
@@ -490,6 +512,9 @@ impl Procedure for IndexCall {
             }
             Ok(_) => "the reply is not an index response".to_owned(),
             Err(error) => {
+                if matches!(error, CallError::Rejected(_)) {
+                    self.rejecting_targets.insert(call.target);
+                }
                 self.delivery_count -= usize::from(!matches!(error, CallError::Lost(_)));
                 error.to_string()
             }
