@@ -112,6 +112,17 @@ fn commit_is_sent_only_when_3_live_peers_confirm_every_chunk() {
     assert_eq!(run_with_bitmaps(&[(10, 0b11), (20, 0b11), (21, 0b11)]), (0, true), "after repair");
 }
 
+#[test]
+#[should_panic(expected = "the rejection is reported as an outage")]
+fn commit_is_denied_if_the_credential_is_revoked_before_its_confirmation() {
+    let (exit_code, is_sent) = run_commit(|_, request| {
+        let rejection = Some(Err(CallError::Rejected("revoked".to_owned())));
+        matches!(request, Request::ConfirmCopies(_)).then_some(rejection)
+    });
+    assert!(!is_sent);
+    assert_eq!(exit_code, 6, "the rejection is reported as an outage");
+}
+
 /// Returns the exit code of a commit whose first `lost_count` requests get no reply. The holders
 /// from `first_failed_port` on fail when it is first sent.
 fn run_commit_with_failing_holders(lost_count: u32, first_failed_port: u16) -> u8 {
