@@ -3,6 +3,7 @@
 - **Found by:** a model that ran `heronfs-sim`.
 - **Symptom:** Of seeds 0 to 2,999 at bbb5aea, 7 end with an index that is unavailable or refuses writes: 545, 1024, 1320, 1460, 2124, 2694 and
   2699. None violates a safety check. A change of the code changes what a seed does. At 253a321, of seeds 0 to 599 only 545 fails.
+  At f5989a7, 212 and 380 fail too; in both, one of 3 voters stays read-only.
 - **Cause:** The faults include a disk that stays read-only once 9 hosts exist, but retirements or a blocked growth can leave the index far
   fewer voters. The seeds that were traced end in one of these states:
   - One of 3 voters, or half of the voters, cannot write. No change of members can be committed.

@@ -5,7 +5,6 @@ mod support;
 use std::time::Duration;
 
 use futures::future::join_all;
-use heronfs_client::RecoveryOutcome;
 use heronfs_proto::index::{Mutation, Query, Reply};
 use heronfs_proto::path::Name;
 use heronfs_proto::{Contact, PeerId, VolumeId};
@@ -49,15 +48,14 @@ async fn volume_that_is_created_again_never_has_the_numbers_of_its_predecessor()
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn forced_recovery_restarts_a_creation_whose_founders_are_gone() {
+async fn deletion_frees_the_name_of_a_creation_whose_founders_are_gone() {
     let cluster = EmbeddedCluster::start().await;
     let (client, name) = (cluster.create_client(), "lost".parse::<Name>().unwrap());
-    let (_, voters) = register_volume_without_voters(&cluster, &name).await;
+    let volume_id = register_volume_without_voters(&cluster, &name).await;
 
-    let outcome = client.with_timeout(Duration::from_secs(8)).force_volume_recovery(&name).await;
-    let expected = RecoveryOutcome::Recovered { survivors: Vec::new(), missing: voters };
-    assert_eq!(outcome.unwrap(), expected);
-    client.delete_volume(&name).await.unwrap();
+    let deletion = client.with_timeout(Duration::from_secs(8)).delete_volume(&name).await;
+    assert_eq!(deletion.unwrap(), volume_id);
+    assert_ne!(client.create_volume(&name).await.unwrap(), volume_id);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -65,21 +63,18 @@ async fn forced_recovery_restarts_a_creation_whose_founders_are_gone() {
 async fn volume_whose_index_is_lost_can_be_deleted() {
     let cluster = EmbeddedCluster::start().await;
     let (client, name) = (cluster.create_client(), "lost".parse::<Name>().unwrap());
-    let volume_id = register_volume_without_voters(&cluster, &name).await.0;
+    let volume_id = register_volume_without_voters(&cluster, &name).await;
     client.mutate(Group::Root, Mutation::MarkVolumeFounded { name: name.clone() }).await.unwrap();
     let deletion = client.with_timeout(Duration::from_secs(3)).delete_volume(&name).await;
     assert_eq!(deletion.expect("the name stays taken"), volume_id);
 }
 
-/// Returns the ID and the founders, which do not exist.
-async fn register_volume_without_voters(
-    cluster: &EmbeddedCluster,
-    name: &Name,
-) -> (VolumeId, Vec<Contact>) {
+/// Returns the ID of a volume whose founders do not exist.
+async fn register_volume_without_voters(cluster: &EmbeddedCluster, name: &Name) -> VolumeId {
     let build_founder = |number| Contact { peer_id: PeerId(number), address: cluster.seeds[0] };
     let voters = Vec::from_iter((1..=3).map(build_founder));
     let volume_id = VolumeId::new(name.as_str(), 1);
-    let creation = Mutation::CreateVolume { name: name.clone(), volume_id, voters: voters.clone() };
+    let creation = Mutation::CreateVolume { name: name.clone(), volume_id, voters };
     cluster.create_client().mutate(Group::Root, creation).await.unwrap();
-    (volume_id, voters)
+    volume_id
 }

@@ -98,28 +98,13 @@ impl Client {
             Ok(_) => Ok(volume_id),
             Err(error) => Err(Error::OutcomeUnknown(format!(
                 "volume {name:?} is registered but may be incomplete; repeat the command or, if its \
-                 founders are gone for good, run `heronfs volume recover --force` ({error})"
+                 founders are gone for good, run `heronfs volume delete` ({error})"
             ))),
         }
     }
 
-    /// Creates the volume `name` again if its creation is incomplete and no reachable peer stores
-    /// it, because its founders are gone. Returns those, or `None` if it changed nothing.
-    ///
-    /// A group that did start, and is only unreachable, is deleted with all its files.
-    pub(super) async fn restart_creation(&self, name: &Name) -> Result<Option<Vec<Contact>>> {
-        let reply = self.query(Group::Root, Query::GetVolume(name.clone())).await?;
-        let VolumeRecord { volume_id, voters, is_founded, .. } =
-            expect_reply!(reply, Reply::Volume(record) => record)?;
-        if is_founded || !self.list_stored_members(volume_id.ring_key()).await?.is_empty() {
-            return Ok(None);
-        }
-        self.abandon_volume(name, volume_id).await?;
-        self.create_volume(name).await.map(|_| Some(voters))
-    }
-
     /// Records the deletion of the volume `name` without its group, and so with all its files.
-    async fn abandon_volume(&self, name: &Name, volume_id: VolumeId) -> Result<()> {
+    pub(super) async fn abandon_volume(&self, name: &Name, volume_id: VolumeId) -> Result<()> {
         let last_id = self.get_predecessor(name).await?.map_or(0, |volume| volume.last_id);
         let volume = DeletedVolume { volume_id, last_id: last_id + ABANDONED_ID_COUNT };
         let deletion = Mutation::DeleteVolume { name: name.clone(), volume };

@@ -9,7 +9,6 @@ use heronfs_proto::consensus::{
 };
 use heronfs_proto::control::{Answer, Request, Subject};
 use heronfs_proto::index::Query;
-use heronfs_proto::path::Name;
 use heronfs_proto::{BootTime, Contact, FeatureLevel, RingKey};
 use heronfs_routing::Group;
 use tokio::time::sleep;
@@ -17,8 +16,6 @@ use tokio::time::sleep;
 use super::{PEER_TIMEOUT, POLL_INTERVAL};
 use crate::error::expect_reply;
 use crate::{Client, Error, ErrorKind, Result};
-
-const NOT_STORED: &str = "no reachable peer stores the index";
 
 /// A member of an index group, and what it reports.
 #[derive(Clone, Debug)]
@@ -115,7 +112,7 @@ impl Client {
                     format!("peer {} has a better log", redirect.insert(contact).address)
                 }
                 GroupResponse::Unavailable(cause) => cause,
-                GroupResponse::NotMember => NOT_STORED.to_owned(),
+                GroupResponse::NotMember => "no reachable peer stores the index".to_owned(),
                 other => return Err(Error::from_unexpected_reply(other)),
             };
             if deadline <= BootTime::now() {
@@ -135,18 +132,6 @@ impl Client {
             _ => GroupRequest::ForceRecoveryAt(key, SystemTime::now().into()),
         };
         self.call_group_member(peer, request).await
-    }
-
-    /// Like [`Self::force_recovery`], but a volume whose creation never completed, and which no peer
-    /// is found to store within the timeout, starts empty. It then has no survivors.
-    pub async fn force_volume_recovery(&self, name: &Name) -> Result<RecoveryOutcome> {
-        let result = self.force_recovery(RingKey::from_volume_name(name.as_str())).await;
-        if matches!(&result, Err(Error::Unavailable(cause)) if cause == NOT_STORED)
-            && let Some(missing) = self.restart_creation(name).await?
-        {
-            return Ok(RecoveryOutcome::Recovered { survivors: Vec::new(), missing });
-        }
-        result
     }
 
     /// Returns the members of the group `key` that answer with their state.

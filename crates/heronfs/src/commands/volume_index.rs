@@ -104,11 +104,7 @@ pub async fn recover(arguments: RecoverArguments, context: &Context) -> anyhow::
         let record = json!({"volume": name, "is_reclaim_suspended": false});
         return Ok(context.print_record(&record, format_args!("/{name} reclaims space again."))?);
     }
-    let client = context.connect().await?;
-    let outcome = match &index.0 {
-        Some(volume) => client.force_volume_recovery(volume).await?,
-        None => client.force_recovery(index.get_key()).await?,
-    };
+    let outcome = context.connect().await?.force_recovery(index.get_key()).await?;
     let RecoveryOutcome::Recovered { survivors, missing } = outcome else {
         let record = json!({"volume": name, "is_recovered": false});
         let text = format_args!("The index of /{name} has a quorum. No recovery was forced.");
@@ -122,10 +118,6 @@ pub async fn recover(arguments: RecoverArguments, context: &Context) -> anyhow::
         "survivors": list_addresses(&survivors),
         "missing": list_addresses(&missing),
     });
-    if survivors.is_empty() {
-        let text = format_args!("The creation of /{name} had not completed. It is empty now.");
-        return Ok(context.print_record(&record, text)?);
-    }
     let mut text = format!(
         "Restarted the index of /{name} from {} of {} voters.\n\
          Acknowledged changes are lost if none of these voters had stored them:\n\

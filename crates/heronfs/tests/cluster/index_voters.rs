@@ -5,8 +5,13 @@ use std::io::Read;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use heronfs_client::Group;
+use heronfs_proto::index::{Mutation, Query};
+use heronfs_proto::path::Name;
+use heronfs_proto::{Contact, PeerId, VolumeId};
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 
+use crate::administration::create_admin_client;
 use crate::fixture::{TestCluster, wait_until};
 
 pub fn get_index_path(cluster: &TestCluster, peer_index: usize) -> PathBuf {
@@ -158,6 +163,25 @@ fn recovery_is_forced_directly_after_the_loss_of_the_quorum() {
     cluster.kill_peers(&wait_for_voters(&cluster, 5)[2..]);
     let outcome = cluster.run(&["volume", "recover", "data", "--force", "--json"]).expect_json();
     assert_eq!(outcome["is_recovered"], true);
+}
+
+#[test]
+fn forced_recovery_keeps_a_volume_whose_creation_was_interrupted() {
+    let (cluster, name) = (TestCluster::start(3), "used".parse::<Name>().unwrap());
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = create_admin_client(&cluster, &runtime);
+    runtime.block_on(async {
+        // These founders look like voters that are off.
+        let build_founder = |id| Contact { peer_id: PeerId(id), address: cluster.seeds()[0] };
+        let (volume_id, voters) = (VolumeId::new("used", 1), (1..=3).map(build_founder).collect());
+        let creation = Mutation::CreateVolume { name: name.clone(), volume_id, voters };
+        client.mutate(Group::Root, creation).await.unwrap();
+        let get_record = || client.query(Group::Root, Query::GetVolume(name.clone()));
+        let expected = get_record().await.unwrap();
+        let arguments = ["volume", "recover", "used", "--force", "--timeout", "2s"];
+        cluster.run(&arguments).expect_failure(4, "unavailable");
+        assert_eq!(get_record().await.unwrap(), expected);
+    });
 }
 
 #[test]
