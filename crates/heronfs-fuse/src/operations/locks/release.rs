@@ -8,6 +8,7 @@ use heronfs_client::{Error, LockMode, NodeLock};
 use heronfs_proto::index::IndexError;
 
 use super::outage::is_outage;
+use super::sqlite::record_shared_lock_use;
 use super::{FileReference, FileSystem, get_lock_target};
 use crate::errno::{Result, translate_error};
 use crate::inode::Inode;
@@ -31,7 +32,10 @@ impl FileSystem {
     ) -> Result<()> {
         let inode = self.get_inode(inode_number)?;
         match self.remove_locks(&inode, range, |lock| lock.get_key() == (holder, inode.number)) {
-            Some(reference) => Box::pin(self.finish_release(&reference)).await,
+            Some(reference) => {
+                record_shared_lock_use(&inode, holder);
+                Box::pin(self.finish_release(&reference)).await
+            }
             None => Ok(()),
         }
     }
