@@ -6,12 +6,18 @@ No process starts while it is mapped: the `close` of the inherited descriptor wo
 import fcntl
 import mmap
 import os
+import socket
+import time
 from contextlib import ExitStack
 
 import pytest
 
 from lock_helpers import LockProcess, run_local_call
 from mount_helpers import map_without_descriptor
+from test_known_issues import check_equal, expect_failure
+
+ROUND_COUNT = 20
+MAX_RELEASE_DELAY_S = 0.1
 
 
 @pytest.fixture
@@ -57,11 +63,38 @@ def test_unlock_commits_no_store_from_before_the_grant(
 
 
 def test_close_commits_no_later_store(directory, second_directory, mapping):
-    mapping[:] = b"b"
-    for _ in range(5):
+    commit_count = 0
+    for value in range(ROUND_COUNT):
         os.close(take_lock(directory))
-        mapping[:] = b"c"
-        assert read_under_lock(second_directory) == b"a"
+        mapping[0] = value
+        commit_count += read_under_lock(second_directory)[0] == value
+    # A release that a busy machine delays does commit it.
+    assert commit_count < ROUND_COUNT / 2
+
+
+def count_missed_stores(directory, second_directory, mapping, delay_s: float) -> int:
+    """Store under a lock whose only descriptor is in a socket, `delay_s` after its `close`."""
+    missed_count = 0
+    for value in range(3):
+        sender, receiver = socket.socketpair()
+        with sender, receiver:
+            lock = take_lock(directory)
+            socket.send_fds(sender, [b"x"], [lock])
+            os.close(lock)
+            time.sleep(delay_s)
+            mapping[0] = value
+        missed_count += read_under_lock(second_directory)[0] != value
+    return missed_count
+
+
+def test_late_release_commits_the_stores_since_the_close(directory, second_directory, mapping):
+    assert count_missed_stores(directory, second_directory, mapping, MAX_RELEASE_DELAY_S) == 0
+
+
+@expect_failure(reason="such a release looks like that of the `close`")
+def test_early_release_commits_the_stores_since_the_close(directory, second_directory, mapping):
+    for _ in range(ROUND_COUNT):
+        check_equal(count_missed_stores(directory, second_directory, mapping, 0), 0)
 
 
 @pytest.mark.parametrize("end", ["close", "unlock", "munmap"])

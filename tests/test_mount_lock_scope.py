@@ -200,6 +200,17 @@ def test_grant_lowers_the_length_of_another_inode_unless_that_must_fail(director
     assert result == ("ESTALE" if has_read else 3)
 
 
+@pytest.mark.xfail(strict=True, reason="the kernel has one length for both descriptors")
+def test_grant_lowers_the_length_of_another_inode_beside_an_idle_reader(directory):
+    directory.write_remote("file", b"older")
+    with open(directory / "file", "rb") as idle, open(directory / "file", "rb") as earlier:
+        assert os.pread(idle.fileno(), 3, 0) == b"old"
+        directory.write_remote("file", b"new")
+        with open(directory / "file", "rb") as lock, open(os.devnull, "wb") as output:
+            fcntl.flock(lock, fcntl.LOCK_SH)
+            assert run_local_call("sendfile", output.fileno(), earlier.fileno(), 0, 9) == 3
+
+
 def test_reader_without_a_lock_does_not_detach_a_writer_from_it(directory):
     directory.write_remote("file", b"aa")
     with (

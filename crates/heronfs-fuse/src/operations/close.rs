@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use fuser::Errno;
-use futures::future::join;
 use heronfs_client::Error;
 
 use super::{Descriptor, FileSystem};
@@ -50,8 +49,7 @@ impl FileSystem {
         let commit = self.commit_at_close(&inode, handle_id, caller);
         let release =
             self.release_record_locks(&inode, Holder::Record(caller.lock_owner.0), commit);
-        // Both must start before the caller can get `EINTR`.
-        join(release, self.write_back_at_close(&inode, handle_id)).await.0?;
+        self.write_back_during_flush(&inode, handle_id, caller.thread_id, release).await?;
         if inode.lock_state().draft.is_some() {
             self.check_detachment();
         }

@@ -3,22 +3,29 @@
 //! A store is dated by its writeback. The holder's mappings are therefore written back at both ends of
 //! the lock. Otherwise each release would commit them, also for stores that no lock has covered.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use heronfs_client::{LockMode, NodeLock};
+use heronfs_proto::BootTime;
 
 use super::holders::{Holders, Relation};
 use super::{FileSystem, get_lock_target};
+use crate::errno::Result;
 use crate::inode::Inode;
 use crate::lock_table::{Lock, LockTarget, WHOLE_FILE};
-use crate::processes::read_ancestry;
+use crate::processes::{read_ancestry, read_process_id};
+
+/// A later release is not taken for that of the last `close`: a descriptor in a socket, or an unused
+/// mapping, can keep a lock without another flush.
+const MAX_RELEASE_DELAY: Duration = Duration::from_millis(100);
 
 /// The latest `close` of the only handle with exclusive locks on a file, unless a grant has followed.
 pub(super) struct LastClose {
     handle_id: u64,
-    is_written_back: Arc<AtomicBool>,
+    /// Set after its writeback, just before its reply.
+    ended_at: Arc<OnceLock<BootTime>>,
     /// The release of the handle has ended its locks, and no mapping can have delayed that.
     pub has_released: bool,
 }
@@ -58,30 +65,55 @@ impl FileSystem {
         self.write_back_holders_pages(&holders, inodes).await;
     }
 
-    /// Accompanies a `close` of `handle_id`. If that is its last one, the release that ends its locks
-    /// arrives only after the program has continued.
-    pub(in crate::operations) async fn write_back_at_close(&self, inode: &Inode, handle_id: u64) {
-        if self.locks.lock().fences.is_empty() {
-            return;
+    /// Runs `flush`, a `close` of `handle_id` by `thread_id`. If that is its last one, the release that
+    /// ends its locks arrives only after the program has continued.
+    pub(in crate::operations) async fn write_back_during_flush(
+        &self,
+        inode: &Inode,
+        handle_id: u64,
+        thread_id: u32,
+        flush: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        // Both must start before the caller can get `EINTR`.
+        let (result, ended_at) =
+            join(flush, self.write_back_at_close(inode, handle_id, thread_id)).await;
+        if let Some(ended_at) = ended_at {
+            ended_at.get_or_init(BootTime::now);
         }
-        let (target, is_written_back) =
-            (get_lock_target(inode, &inode.lock_state()), Arc::default());
+        result
+    }
+
+    /// Returns [`LastClose::ended_at`] if the mappings were written back.
+    async fn write_back_at_close(
+        &self,
+        inode: &Inode,
+        handle_id: u64,
+        thread_id: u32,
+    ) -> Option<Arc<OnceLock<BootTime>>> {
+        if self.locks.lock().fences.is_empty() {
+            return None;
+        }
+        let (target, ended_at) = (get_lock_target(inode, &inode.lock_state()), Arc::default());
         let holders = {
             let locks = &mut *self.locks.lock();
-            let Some(fence) = locks.fences.get_mut(&target) else { return };
+            let fence = locks.fences.get_mut(&target)?;
             fence.last_close.take_if(|close| close.handle_id == handle_id);
             let mut held = locks.table.iter_locks(&target, &WHOLE_FILE);
             if !locks.table.has_exclusive_lock(&target)
                 || held.any(|it| it.mode == LockMode::Exclusive && it.handle_id != handle_id)
             {
-                return;
+                return None;
             }
-            let is_written_back = Arc::clone(&is_written_back);
-            fence.last_close = Some(LastClose { handle_id, is_written_back, has_released: false });
+            let ended_at = Arc::clone(&ended_at);
+            fence.last_close = Some(LastClose { handle_id, ended_at, has_released: false });
             fence.holders.clone()
         };
+        // Each child closes the descriptor that it has inherited, and that is rarely the last one.
+        if !holders.process_ids.contains(&read_process_id(thread_id).unwrap_or(0)) {
+            return None;
+        }
         Box::pin(self.write_back_holders_pages(&holders, self.list_other_mappings(&target))).await;
-        is_written_back.store(true, Ordering::Release);
+        Some(ended_at)
     }
 
     /// Follows the end of the locks on `target` by the release of `handle_id`, a handle of `inode`.
@@ -96,7 +128,8 @@ impl FileSystem {
         if let Some(fence) = self.locks.lock().fences.get_mut(target)
             && let Some(close) = fence.last_close.as_mut().filter(|it| it.handle_id == handle_id)
         {
-            close.has_released = !may_be_mapped && close.is_written_back.load(Ordering::Acquire);
+            let is_recent = |&time: &BootTime| BootTime::now() - time < MAX_RELEASE_DELAY;
+            close.has_released = !may_be_mapped && close.ended_at.get().is_some_and(is_recent);
         }
     }
 }
