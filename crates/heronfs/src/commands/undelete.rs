@@ -171,11 +171,11 @@ fn select_entries(
     selector: &Selector,
 ) -> Option<(UnixTime, BTreeMap<RemotePath, Entry>)> {
     let Selector { remote, recursive, at, since } = selector;
-    let (time, mut candidates) = match (*at, *since) {
+    let (time, candidates) = match (*at, *since) {
         (Some(time), _) => (time, history),
         (_, Some(time)) => {
-            let earlier = history.iter().rposition(|item| item.retirement.time < time);
-            (time, history.split_off(earlier.map_or(0, |index| index + 1)))
+            let recent = history.into_iter().rev().take_while(|item| item.retirement.time >= time);
+            (time, recent.collect())
         }
         _ if !*recursive => take_last_sequence(&mut Vec::from_iter(history.pop()))?,
         _ => {
@@ -190,22 +190,12 @@ fn select_entries(
             sequence
         }
     };
-    // The first candidate of a path wins. Without `--at`, that is its last removal.
-    if at.is_none() {
-        candidates.reverse();
-    }
-    let mut entries = BTreeMap::<RemotePath, Entry>::new();
+    let mut entries = BTreeMap::new();
     let is_selected = |removal: UnixTime| match (at, since) {
         (None, None) => is_within_pause(removal, time),
         _ => removal > time,
     };
     for RetiredEntry { mut entry, retirement, .. } in candidates {
-        let is_below_file = successors(retirement.path.parent(), VolumePath::parent)
-            .filter_map(|path| entries.get(&remote.with_path(path)))
-            .any(|ancestor| !ancestor.is_directory());
-        if at.is_none() && is_below_file {
-            continue;
-        }
         if entry.is_implicit() {
             restore_marker(&mut entry, is_selected);
         }
@@ -251,7 +241,10 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
         let verb = if arguments.dry_run { "Would restore" } else { "Restoring" };
         context.print_record(&(), escape_text(&format!("{verb} {remote} as of {time}")))?;
     }
-    let skipped_count = remove_existing_entries(&client, &mut entries).await?;
+    let mut skipped_count = remove_existing_entries(&client, &mut entries).await?;
+    if since.is_some() {
+        skipped_count += remove_entries_below_files(&mut entries);
+    }
     if arguments.dry_run {
         let mut output = context.open_output();
         for (path, entry) in &entries {
@@ -308,6 +301,19 @@ async fn remove_existing_entries(
         }
     }
     Ok(file_count)
+}
+
+/// Removes the entries of a directory whose path a later file of `entries` has taken, and returns how
+/// many of them are files or links.
+fn remove_entries_below_files(entries: &mut BTreeMap<RemotePath, Entry>) -> usize {
+    let is_below_later_file = |(path, entry): &(&RemotePath, &Entry)| {
+        successors(path.path.parent(), VolumePath::parent)
+            .filter_map(|ancestor| entries.get(&path.with_path(ancestor)))
+            .any(|ancestor| !ancestor.is_directory() && ancestor.created > entry.created)
+    };
+    let paths = Vec::from_iter(entries.iter().filter(is_below_later_file).map(|it| it.0.clone()));
+    let removed = paths.iter().filter_map(|path| entries.remove(path));
+    removed.filter(|entry| !entry.is_directory()).count()
 }
 
 /// Creates the directories of `levels` that a child would create with other permissions or metadata,

@@ -260,6 +260,11 @@ fn undelete_prefers_a_file_to_the_directory_that_it_followed() {
     cluster.run(&["rm", "/data/run/output"]).expect_success();
     cluster.run(&["undelete", "-r", "/data/run", "--within", "1h"]).expect_success();
     cluster.assert_content("/data/run/output", b"whole");
+
+    cluster.run(&["rm", "/data/run/output"]).expect_success();
+    cluster.run(&["mkdir", "/data/run/output"]).expect_success();
+    cluster.run(&["undelete", "-r", "/data/run", "--within", "1h"]).expect_success();
+    cluster.assert_content("/data/run/output/part", b"part");
 }
 
 #[test]

@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use heronfs_proto::index::{RetiredEntry, RetirementCause, UnixTime};
+use heronfs_proto::index::{RetiredEntry, Retirement, RetirementCause, UnixTime};
+use heronfs_proto::path::VolumePath;
 
 /// A pause of this length always ends a sequence of removals.
 const MAX_PAUSE: Duration = Duration::from_secs(10);
@@ -11,6 +12,8 @@ const MAX_PAUSE: Duration = Duration::from_secs(10);
 /// if it is [`CLEANUP_PAUSE_FACTOR`] times longer than that cleanup and than any later pause.
 const MIN_CLEANUP_PAUSE: Duration = Duration::from_secs(1);
 const CLEANUP_PAUSE_FACTOR: u32 = 4;
+/// After a shorter pause, a path that `rm -r` removes again was recreated by a running job.
+const MIN_UNDO_PAUSE: Duration = Duration::from_secs(1);
 
 /// Returns whether `retired` was removed, not replaced.
 pub fn is_removal(retired: &RetiredEntry) -> bool {
@@ -31,11 +34,31 @@ pub fn is_within_pause(time: UnixTime, start: UnixTime) -> bool {
     time >= start || measure_interval(time, start) < MAX_PAUSE
 }
 
+/// Returns the index of the last of the `earlier` removals that belongs to the same `rm -r` as
+/// `current`. Other programs can remove files between its batches.
+///
+/// An interrupted command has the same cause as the next. It was undone if `later_paths` repeat it.
+fn find_earlier_part(
+    earlier: &[RetiredEntry],
+    current: &Retirement,
+    later_paths: &BTreeSet<&VolumePath>,
+) -> Option<usize> {
+    let RetirementCause::RecursiveRemoval(_) = current.cause else { return None };
+    let measure_pause = |removal: &Retirement| measure_interval(removal.time, current.time);
+    let (index, removal) = (earlier.iter().map(|it| &it.retirement).enumerate().rev())
+        .take_while(|(index, it)| index + 1 == earlier.len() || measure_pause(it) < MAX_PAUSE)
+        .find(|(_, it)| it.cause == current.cause)?;
+    let is_undone = measure_pause(removal) >= MIN_UNDO_PAUSE && later_paths.contains(&removal.path);
+    (!is_undone).then_some(index)
+}
+
 /// Returns the index at which the last sequence of `removals` starts. They are sorted by their order.
 pub fn find_sequence_start(removals: &[RetiredEntry]) -> usize {
     // The last commit of an entry in the sequence. An earlier state of the tree would lack it.
     let mut last_write = UnixTime(i64::MIN);
     let (mut longest_pause, mut paths) = (Duration::ZERO, BTreeSet::new());
+    // The earliest known removal of an `rm -r` in the sequence.
+    let mut command_start = removals.len();
     for index in (1..removals.len()).rev() {
         let (previous, current) = (&removals[index - 1].retirement, &removals[index].retirement);
         paths.insert(&current.path);
@@ -43,15 +66,13 @@ pub fn find_sequence_start(removals: &[RetiredEntry]) -> usize {
         if removals[index].entry.created <= current.time {
             last_write = last_write.max(removals[index].entry.created);
         }
-        let pause = measure_interval(previous.time, current.time);
+        if let Some(earlier_index) = find_earlier_part(&removals[..index], current, &paths) {
+            command_start = command_start.min(earlier_index);
+        }
+        if index > command_start {
+            continue;
+        }
         if let RetirementCause::RecursiveRemoval(_) = current.cause {
-            if previous.cause == current.cause {
-                // The directory has outlived an interrupted command, which was undone since.
-                if pause >= MAX_PAUSE && paths.contains(&previous.path) {
-                    return index;
-                }
-                continue;
-            }
             // The command's own directory is not listed if it is above the restored tree.
             let contains_previous = |RetiredEntry { retirement, .. }: &RetiredEntry| {
                 retirement.cause == current.cause
@@ -65,6 +86,7 @@ pub fn find_sequence_start(removals: &[RetiredEntry]) -> usize {
         if paths.contains(&previous.path) {
             return index;
         }
+        let pause = measure_interval(previous.time, current.time);
         let cleanup = measure_interval(last_write, previous.time);
         let pause_limit = cleanup.max(longest_pause) * CLEANUP_PAUSE_FACTOR;
         if last_write > previous.time || pause >= pause_limit.clamp(MIN_CLEANUP_PAUSE, MAX_PAUSE) {
@@ -77,7 +99,7 @@ pub fn find_sequence_start(removals: &[RetiredEntry]) -> usize {
 
 #[cfg(test)]
 mod tests {
-    use heronfs_proto::index::{Entry, EntryKind, NodeId, Retirement, VersionId};
+    use heronfs_proto::index::{Entry, EntryKind, NodeId, VersionId};
 
     use super::super::{Selector, select_entries};
     use super::*;
@@ -149,22 +171,39 @@ mod tests {
         assert_eq!(find_sequence_start(&removals), 1);
     }
 
-    #[test]
-    fn recursive_removal_excludes_an_interrupted_one_that_was_undone() {
+    /// Returns the versions that `undelete -r` selects. Each of `removals` is the name of a file, the
+    /// time of its removal in milliseconds, and whether `rm -r` of an ancestor removed it.
+    fn select_versions(removals: &[(&str, i64, bool)]) -> Vec<u64> {
+        let mut history = build_removals(&Vec::from_iter(removals.iter().map(|it| (0, it.1))));
+        for (retired, &(name, _, is_recursive)) in history.iter_mut().zip(removals) {
+            retired.retirement.path = format!("tree/{name}").parse().unwrap();
+            if is_recursive {
+                retired.retirement.cause = RetirementCause::RecursiveRemoval(NodeId(99));
+            }
+        }
         let remote = &"/data/tree".parse().unwrap();
         let selector = Selector { remote, recursive: true, at: None, since: None };
-        for (first_removal_ms, expected_start) in [(10_000, 1), (59_000, 0)] {
-            let times = [(0, first_removal_ms), (59_500, 60_000), (0, 60_010)];
-            let mut removals = build_removals(&times);
-            for removal in &mut removals {
-                removal.retirement.cause = RetirementCause::RecursiveRemoval(NodeId(2));
-            }
-            assert_eq!(find_sequence_start(&removals), 0);
-            removals[1].retirement.path = removals[0].retirement.path.clone();
-            assert_eq!(find_sequence_start(&removals), expected_start);
-            let (_, entries) = select_entries(removals, &selector).unwrap();
-            let versions = Vec::from_iter(entries.values().map(|entry| entry.version));
-            assert_eq!(versions, [VersionId(1), VersionId(2)], "an older version is restored");
+        let (_, entries) = select_entries(history, &selector).unwrap();
+        entries.values().map(|entry| entry.version.0).collect()
+    }
+
+    #[test]
+    fn recursive_removal_excludes_an_interrupted_one_that_was_undone() {
+        for time in [2000, 60_000] {
+            let removals = [("a", 0, true), ("a", time, true), ("b", time, true)];
+            assert_eq!(select_versions(&removals), [1, 2]);
         }
+    }
+
+    #[test]
+    fn recursive_removal_keeps_the_first_version_of_a_file_that_a_job_recreates() {
+        let removals = [("a", 0, true), ("b", 0, true), ("a", 10, true), ("c", 10, true)];
+        assert_eq!(select_versions(&removals), [0, 1, 3]);
+    }
+
+    #[test]
+    fn recursive_removal_includes_the_removals_between_its_batches() {
+        let removals = [("a", 0, true), ("z/b", 5, false), ("z", 10, true)];
+        assert_eq!(select_versions(&removals), [0, 2, 1]);
     }
 }
