@@ -195,6 +195,14 @@ mod tests {
         }
     }
 
+    /// The index does not record which command removed an entry.
+    #[test]
+    #[should_panic(expected = "the older version is restored")]
+    fn recursive_removal_excludes_an_undone_one_whose_last_file_was_renamed() {
+        let removals = [("a", 0, true), ("b", 0, true), ("a", 60_000, true), ("c", 60_000, true)];
+        assert_eq!(select_versions(&removals), [2, 3], "the older version is restored");
+    }
+
     #[test]
     fn recursive_removal_keeps_the_first_version_of_a_file_that_a_job_recreates() {
         let removals = [("a", 0, true), ("b", 0, true), ("a", 10, true), ("c", 10, true)];
