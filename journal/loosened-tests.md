@@ -113,3 +113,6 @@ A seventh model read them. Tests that are not listed were refactored or extended
 | `test_fatal_signal_ends_the_wait_for_the_cluster`, an expected failure | It makes up to 10 attempts. | Stricter: a fix must end all 10 waits. |
 | `test_removed_grant_on_a_locked_volume_fails_no_change_in_another`, an expected failure | It makes one call after the lease instead of 120 in a minute. | As strict. A passing test on the same mounts shows that the lease has ended. |
 | The expected failures for io_uring and `sendfile` at the old end | `test_read_at_the_old_end_fails` replaces them, and allows 20 s more for the first error. | Stricter in its calls and offsets. Neither form checks the bound of 10 s. |
+| `test_metadata_is_stored_copied_and_replaced` | It ignored `x-amz-meta-mtime`, which a slow copy now reports. | Weaker: any value passed. It must now precede `LastModified` by over 1 s. |
+| `upload_of_a_spare_blob_fails_at_once_if_the_credential_is_rejected` | It lost its bound of half the timeout. | Stricter: the rejections end after a sixth, so a later failure is impossible. |
+| `deletion_frees_the_name_of_a_creation_whose_founders_are_gone` | It replaces the test in which a forced recovery did that. | As strict for the new command, and it creates the volume again. The old behavior [deleted volumes in use](bugs/forced-recovery-deletes-used-volume.md). |

@@ -74,22 +74,27 @@ def test_exactly_one_concurrent_conditional_write_succeeds(s3, prefix):
     race_writers("second", IfMatch=race_writers("first", IfNoneMatch="*"))
 
 
+def remove_distinct_mtime(response):
+    """A copy whose commit takes over 1 s also reports its modification time."""
+    if mtime := response["Metadata"].pop("mtime", None):
+        assert response["LastModified"].timestamp() - float(mtime) > 1
+
+
 def test_metadata_is_stored_copied_and_replaced(s3, prefix):
     headers = {"ContentType": "text/csv", "ContentEncoding": "gzip", "Metadata": {"run": "4 b"}}
     s3.put_object(Bucket=BUCKET, Key=f"{prefix}/a", Body=b"a", **headers)
     copy = {"Bucket": BUCKET, "Key": f"{prefix}/b", "CopySource": f"{BUCKET}/{prefix}/a"}
     s3.copy_object(**copy)
     response = s3.get_object(Bucket=BUCKET, Key=f"{prefix}/b")
-    # A copy whose commit takes over 1 s also reports its modification time.
-    response["Metadata"].pop("mtime", None)
+    remove_distinct_mtime(response)
     assert {name: response[name] for name in headers} == headers
     response = s3.get_object(Bucket=BUCKET, Key=f"{prefix}/b", ResponseContentType="text/plain")
     assert response["ContentType"] == "text/plain"
 
     s3.copy_object(**copy, MetadataDirective="REPLACE", Metadata={"new": "1"})
-    metadata = s3.head_object(Bucket=BUCKET, Key=f"{prefix}/b")["Metadata"]
-    metadata.pop("mtime", None)
-    assert metadata == {"new": "1"}
+    response = s3.head_object(Bucket=BUCKET, Key=f"{prefix}/b")
+    remove_distinct_mtime(response)
+    assert response["Metadata"] == {"new": "1"}
     with expect_error("PreconditionFailed"):
         s3.copy_object(**copy, CopySourceIfMatch='"other"')
 

@@ -8,4 +8,5 @@
 - **Open:** That deletion cannot check that the volume is empty, because founders that were retired look like ones that are off. It is refused while a
   voter is registered. A group that marks itself as founded would end this, but peers may not write that record. No test shows it, because it needs a
   volume and a root index on different peers.
+- **Cost:** The name of such a creation needs `volume delete` before it can be used again.
 - **Test:** `forced_recovery_keeps_a_volume_whose_creation_was_interrupted`, `deletion_frees_the_name_of_a_creation_whose_founders_are_gone`.

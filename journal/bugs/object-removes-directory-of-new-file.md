@@ -14,9 +14,5 @@
   9e1822f did (`test_object_spares_the_directory_of_a_new_file`).
 - **Cost:** Two index writes for each series of new files in a directory, one of them within `create` (reasoned).
 - **Test:** `test_object_does_not_replace_the_directory_of_a_new_file_on_a_mount` and `empty_tree_stays_whole_while_it_has_a_file_or_a_reserved_name`.
-- **Later:** A model found that `create` succeeded although the reservation had shown the directory to be gone. It now fails
-  (`reservation_of_a_removed_directory_fails`).
-- **Open after the finalization:** A mount of release 0.1.0 reserves nothing, and its `create` changes nothing in the index. The index therefore has the same
-  state with and without the job, and can spare the job only by refusing every such key. That would bring back zarr's loss for good, whereas this one
-  ends with the mount's restart, fails `close`, and keeps the output. Refusing only directories that never had an entry would miss a job in an emptied one,
-  and still refuse a store with an empty chunk directory. `empty_tree_removal_spares_the_directory_of_an_unreserved_new_file` is the expected failure.
+- **Related:** `create` [ignored a removed directory](create-succeeds-in-replaced-directory.md), and [an old
+  mount](object-removes-directory-of-old-mount.md) reserves nothing.
