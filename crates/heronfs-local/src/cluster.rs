@@ -267,7 +267,8 @@ fn check_own_files(directory: &Path) -> Result<(), LocalError> {
     let has_port = port.is_ok_and(|text| text.is_empty() || text.parse::<u16>().is_ok());
     let has_cluster = has_port && directory.join("credentials/admin.pem").exists();
     let has_peers = has_cluster || directory.join("peers/0/data/identity").exists();
-    let files = [("port", has_port), ("env", has_cluster), ("peers", has_peers)];
+    let files =
+        [("port", has_port), ("env", has_cluster), ("env.tmp", has_cluster), ("peers", has_peers)];
     let foreign_names = files.into_iter().filter(|(_, is_own)| !is_own).map(|(name, _)| name);
     match foreign_names
         .map(|name| directory.join(name))

@@ -1,4 +1,4 @@
-//! Re-hashes each chunk once in a period of wall-clock time, which includes the time that the peer is off.
+//! Re-hashes each chunk within a period of wall-clock time, which includes the time that the peer is off.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -17,6 +17,8 @@ use super::disk::Priority;
 const POSITION_FILE: &str = "scrub.state";
 /// The scrub never reads faster than this, in bytes per second, also when it catches up.
 const MAX_RATE: f64 = 16e6;
+/// New chunks delay the next check of an old one by up to a pass.
+const PASSES_PER_PERIOD: u32 = 2;
 /// The longest interval between two chunks.
 const MAX_CHUNK_INTERVAL: Duration = Duration::from_secs(3600);
 /// The clock is read and the position is stored at this interval, or at a thousandth of the period.
@@ -35,7 +37,8 @@ impl Position {
     /// Returns when the next of `chunk_count` chunks is due. The scrub is at most one pass behind, and
     /// never ahead of a clock that was set back.
     fn get_next_time(&mut self, now: SystemTime, period: Duration, chunk_count: u64) -> SystemTime {
-        let interval = period.div_f64(chunk_count.max(1) as f64).min(MAX_CHUNK_INTERVAL);
+        let interval =
+            (period / PASSES_PER_PERIOD).div_f64(chunk_count.max(1) as f64).min(MAX_CHUNK_INTERVAL);
         let earliest = now.checked_sub(interval.mul_f64(chunk_count as f64)).unwrap_or(now);
         self.due_at = self.due_at.clamp(earliest.max(SystemTime::UNIX_EPOCH).min(now), now);
         self.due_at + interval
@@ -51,7 +54,7 @@ fn find_next_chunk(store: &Store, cursor: Option<ChunkId>) -> (Option<ChunkId>, 
     }
 }
 
-/// Checks the chunks evenly spread over `period`. If `data_directory` has no position but there is an
+/// Checks each chunk within `period`, at an even rate. If `data_directory` has no position but there is an
 /// `initial_cursor` of an earlier release, whose order was ascending, a whole pass is due at once.
 pub(super) async fn run_background_scrub(
     plane: Arc<DataPlane>,
@@ -128,6 +131,20 @@ mod tests {
     }
 
     #[test]
+    fn chunk_is_checked_again_within_the_period_although_the_store_grows_late_in_a_pass() {
+        let (start, period) = (SystemTime::now(), Duration::from_secs(1000));
+        let mut position = Position { cursor: None, due_at: start };
+        // Of 100 chunks, 80 follow this one. The last 15 are checked after 300 new ones have arrived,
+        // and those precede it in the next pass.
+        for (step_count, chunk_count) in [(65, 100), (15 + 300 + 20, 400)] {
+            for _ in 0..step_count {
+                position.due_at = position.get_next_time(position.due_at, period, chunk_count);
+            }
+        }
+        assert!(position.due_at <= start + period);
+    }
+
+    #[test]
     fn scrub_catches_up_by_at_most_one_pass_and_follows_a_clock_that_was_set_back() {
         let (start, period) = (SystemTime::now(), Duration::from_secs(1000));
         let count_due_chunks = |now: SystemTime| {
@@ -139,7 +156,7 @@ mod tests {
             };
             std::iter::from_fn(take_chunk).count()
         };
-        let times = [start - period, start + period / 2, start + period * 9];
+        let times = [start - period, start + period / 4, start + period * 9];
         assert_eq!(times.map(count_due_chunks), [0, 50, 100]);
     }
 }

@@ -47,7 +47,7 @@ fn background_scrub_finds_corrupt_truncated_and_missing_chunks() {
 #[test]
 fn background_scrub_progresses_although_each_run_is_shorter_than_its_interval() {
     let cluster = TestCluster::start_with(3, |options| {
-        options.peer_arguments.push("--scrub-period=6s".into())
+        options.peer_arguments.push("--scrub-period=12s".into())
     });
     cluster.put("/data/file", b"content");
     let peer = &cluster.peers()[0];

@@ -98,7 +98,7 @@ fn readme_transcript_is_reproduced() {
 
 #[test]
 fn dev_keeps_a_file_that_no_cluster_has_written() {
-    for name in ["env", "port"] {
+    for name in ["env", "env.tmp", "port"] {
         let directory = tempdir().unwrap();
         fs::write(directory.path().join(name), "NAME=value").unwrap();
         run_script(directory.path(), "timeout 20 heronfs dev --directory .")
