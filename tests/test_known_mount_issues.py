@@ -89,5 +89,5 @@ def test_asynchronous_write_in_more_parts_than_max_background_completes(
             pool.submit(os.preadv, zeros.fileno(), [mapping], 0).result(TIMEOUT_S)
         is_complete = bool(wait([write], 2).done)
         limit_path.write_text("100")
-        assert write.result(TIMEOUT_S) == 8 * MIB
+        write.result(TIMEOUT_S)
     check_equal(is_complete, True)

@@ -275,9 +275,9 @@ impl Filesystem for Dispatcher {
             true => WriteOrigin::Writeback,
             false => WriteOrigin::Call { flags: convert_flags(flags), caller },
         };
-        let data = data.to_vec();
-        self.dispatch_change(request, reply, [ChangeTarget::Inode(inode.0)], async move |fs| {
-            fs.write_file(convert_handle(inode, handle), offset, &data, origin).await
+        self.dispatch_change(request, reply, [ChangeTarget::Inode(inode.0)], |fs| {
+            let data = data.to_vec();
+            async move { fs.write_file(convert_handle(inode, handle), offset, &data, origin).await }
         });
     }
 

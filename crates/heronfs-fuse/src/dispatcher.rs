@@ -182,10 +182,13 @@ impl Dispatcher {
         operation: impl FnOnce(Arc<FileSystem>) -> F,
     ) {
         let _runtime_guard = self.runtime.enter();
-        let mut operation = Box::pin(operation(self.file_system.clone()));
-        let poll_once = || operation.as_mut().poll(&mut Context::from_waker(Waker::noop()));
-        let run_step = || self.file_system.session_threads.run_first_step(poll_once);
-        if let (Poll::Ready(result), is_back_to_back) = self.poller.run_operation(run_step) {
+        // The step includes all that can sleep for a lock, or the barrier would take this thread for idle.
+        let (poll, mut operation) = self.file_system.session_threads.run_first_step(|| {
+            let mut operation = Box::pin(operation(self.file_system.clone()));
+            let poll_once = || operation.as_mut().poll(&mut Context::from_waker(Waker::noop()));
+            (self.poller.run_operation(poll_once), operation)
+        });
+        if let (Poll::Ready(result), is_back_to_back) = poll {
             reply.send_result(result);
             return self.poller.wait_for_request(is_back_to_back);
         }
