@@ -127,6 +127,47 @@ def test_directory_that_another_client_has_moved_can_be_renamed(
     assert sorted(os.listdir(second_directory / "third")) == list("abcde")
 
 
+@pytest.mark.parametrize(
+    ("mount_name", "call"),
+    [
+        ("mount", "open"),
+        ("mount", "rename below"),
+        ("mount", "rename"),
+        ("isolated_mount", "open"),
+    ],
+)
+def test_directory_that_another_client_has_swapped_into_place_is_usable(
+    second_directory, prefix, request, mount_name, call
+):
+    path = request.getfixturevalue(mount_name) / "data" / prefix
+    for name in "current", "archive":
+        (second_directory / name).mkdir()
+    root, thread_count = os.open(path, os.O_PATH), 1 if call == "rename" else 8
+
+    def use_directory(index: int) -> None:
+        name = f"current/inner/{index}"
+        if call == "open":
+            os.close(os.open(name, os.O_RDONLY, dir_fd=root))
+        elif call == "rename below":
+            os.rename(name, f"{name}-new", src_dir_fd=root, dst_dir_fd=root)
+        else:
+            os.rename("current", f"archive/{round_index}", src_dir_fd=root, dst_dir_fd=root)
+            os.mkdir("current", dir_fd=root)
+
+    with ThreadPoolExecutor(thread_count) as pool, ExitStack() as stack:
+        stack.callback(os.close, root)
+        for round_index in range(5):
+            staging = f"staging/{round_index}"
+            (second_directory / staging / "inner").mkdir(parents=True)
+            for index in range(thread_count):
+                (second_directory / staging / f"inner/{index}").touch()
+            for name in "current", f"{staging}/inner":
+                (path / name).stat()
+            (second_directory / "current").rename(second_directory / f"old-{round_index}")
+            (second_directory / staging).rename(second_directory / "current")
+            list(pool.map(use_directory, range(thread_count)))
+
+
 @pytest.fixture(scope="module")
 def followed_moves(cluster, mount, second_mount, tmp_path_factory):
     """For each `O_PATH` descriptor that `/proc` hides, whether its `..` follows a move in time."""

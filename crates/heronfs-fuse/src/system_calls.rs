@@ -70,18 +70,18 @@ pub(crate) fn read_system_call(thread: &Process, timeout: Duration) -> Option<(i
     }
 }
 
-fn is_in_call(thread_id: u32, numbers: &[i64], timeout: Duration) -> bool {
+fn is_in_call(thread_id: u32, numbers: &[i64], timeout: Duration) -> Option<bool> {
     let call = open_thread(thread_id).and_then(|thread| read_system_call(&thread, timeout));
-    call.is_some_and(|(number, _)| numbers.contains(&number))
+    call.map(|(number, _)| numbers.contains(&number))
 }
 
 /// Returns whether the lookup of `thread_id` is known to belong to a call that only reads attributes.
 pub(crate) fn is_reading_attributes(thread_id: u32) -> bool {
-    is_in_call(thread_id, ATTRIBUTE_CALLS, ATTRIBUTE_BLOCK_TIMEOUT)
+    is_in_call(thread_id, ATTRIBUTE_CALLS, ATTRIBUTE_BLOCK_TIMEOUT) == Some(true)
 }
 
-/// Returns whether the lookup of `thread_id` is known to belong to a rename.
-pub(crate) fn is_renaming(thread_id: u32) -> bool {
+/// Returns whether the lookup of `thread_id` belongs to a rename, or `None` if `/proc` cannot tell.
+pub(crate) fn is_renaming(thread_id: u32) -> Option<bool> {
     is_in_call(thread_id, RENAME_CALLS, BLOCK_TIMEOUT)
 }
 

@@ -24,6 +24,9 @@ const RELOCATION_TIMEOUT: Duration = Duration::from_secs(1);
 /// The watchdog's lookup of a directory that has a new parent.
 pub(crate) struct Relocation {
     pub inode_number: u64,
+    /// The lookup that has started it can have been the revalidation of another inode's entry. The
+    /// kernel then drops that entry and repeats the lookup, without having tried to move the directory.
+    pub may_follow_revalidation: bool,
     /// Returns whether the kernel has moved its entry.
     pub task: tokio::task::JoinHandle<bool>,
 }

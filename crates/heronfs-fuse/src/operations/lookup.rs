@@ -46,13 +46,24 @@ impl FileSystem {
         let (location, path) = self.resolve_name(&requested)?;
         self.wait_for_interrupted_changes(&location).await;
         let mut previous = self.thread_lookups.lock().take_lookup(requested.thread_id);
+        let mut continued_relocation = None;
         if let Some(previous) = &mut previous
-            && let Some(relocation) = previous.relocation.take()
+            && let Some(mut relocation) = previous.relocation.take()
         {
-            let holds_rename_lock =
-                previous.location == location && is_renaming(requested.thread_id);
-            previous.unmoved_number =
-                Box::pin(relocation.find_unmoved_number(holds_rename_lock)).await;
+            let is_repeated = previous.location == location;
+            let is_renaming = is_repeated.then(|| is_renaming(requested.thread_id)).flatten();
+            // The watchdog's lookup of this name would wait for this one, which can move the entry itself.
+            // Callers without a thread ID share their lookups, so theirs may be the first.
+            if is_repeated
+                && (std::mem::take(&mut relocation.may_follow_revalidation)
+                    || is_renaming == Some(false)
+                    || requested.thread_id == 0)
+            {
+                continued_relocation = Some(relocation);
+            } else {
+                previous.unmoved_number =
+                    Box::pin(relocation.find_unmoved_number(is_renaming == Some(true))).await;
+            }
         }
         let mut lookup = ThreadLookup::new(location, previous)?;
         let mut result = self.find_inode(&path, &mut lookup, requested.thread_id).await;
@@ -72,13 +83,15 @@ impl FileSystem {
                     *reply = InodeAttributes { name_timeout, ..self.build_attributes(&inode) };
                 }
                 let number = reply.attributes.ino.0;
+                let continued = continued_relocation.filter(|it| it.inode_number == number);
+                lookup.relocation = continued.or(lookup.relocation.take());
                 // The kernel can have discarded an earlier reply with this parent.
                 if lookup.relocation.is_none()
                     && reply.is_directory()
                     && self.find_unmoved_mark(number).is_some()
                     && is_outside_daemon(requested.thread_id)
                 {
-                    lookup.relocation = Some(self.start_relocation(number));
+                    lookup.relocation = Some(self.start_relocation(number, &lookup.location));
                 }
                 // The kernel would complete a rename between two names of one inode by itself.
                 let is_repeated = lookup.preceding_number == Some(number) && !reply.is_directory();
@@ -202,7 +215,7 @@ impl FileSystem {
         }
         let entry = result?;
         // The alias of a directory has no entries, so the kernel is made to restart the system call.
-        let mut moved_number = None;
+        let (mut moved_number, mut is_name_taken) = (None, false);
         if entry.is_directory() {
             let mut inodes = self.lock_inodes();
             if let Some(inode) = inodes.find_by_node(&path.volume, &entry) {
@@ -213,16 +226,23 @@ impl FileSystem {
                 let has_new_parent =
                     inodes.get_location(inode.number).is_ok_and(|it| it.parent != location.parent);
                 moved_number = has_new_parent.then_some(inode.number);
+                is_name_taken = inodes.find_by_name(location).is_some();
             }
         }
         // Other lookups see no move once the inode table has the new parent.
-        moved_number.inspect(|&number| self.mark_unmoved(number));
+        if let Some(number) = moved_number {
+            if is_name_taken {
+                self.directory_users.lock().replaced_locations.insert(number, location.clone());
+            }
+            self.mark_unmoved(number);
+        }
         let reply = self.publish_entry(location, path, entry, requested_at, thread_id).await;
         if reply.is_directory() && location.parent != ROOT_INODE {
             let expiry = requested_at + DIRECTORY_LEASE_DURATION;
             self.lock_inodes().set_lease_expiry(reply.attributes.ino.0, location, expiry);
         }
-        lookup.relocation = moved_number.map(|_| self.start_relocation(reply.attributes.ino.0));
+        lookup.relocation =
+            moved_number.map(|_| self.start_relocation(reply.attributes.ino.0, location));
         Ok(reply)
     }
 

@@ -14,6 +14,7 @@ use tokio::task::spawn_blocking;
 use super::FileSystem;
 use super::polling::{POLL_INTERVAL, split_into_batches};
 use crate::inode::Inode;
+use crate::inode_table::Location;
 use crate::open_inodes::{iter_descriptors, iter_process_ids, read_working_directory};
 use crate::processes::read_process_id;
 use crate::thread_lookups::Relocation;
@@ -32,6 +33,8 @@ pub(super) struct DirectoryUsers {
     /// The directories that the kernel may have in another parent than the inode table, each with a
     /// unique mark. A successful lookup by the watchdog removes the mark that preceded it.
     unmoved_marks: HashMap<u64, u64>,
+    /// For each directory that was moved to the name of another inode, the last such name.
+    pub replaced_locations: HashMap<u64, Location>,
     /// The processes of the last scan. Any other can have inherited a descriptor.
     scanned_process_ids: HashSet<u32>,
 }
@@ -85,6 +88,7 @@ impl FileSystem {
         users.thread_ids.extend(thread_ids);
         users.scanned_process_ids = process_ids;
         users.unmoved_marks.retain(|&number, _| find_directory(number).is_some());
+        users.replaced_locations.retain(|&number, _| find_directory(number).is_some());
         users.hidden_numbers.retain(|&number| find_directory(number).is_some());
         numbers.extend(
             users.handles.values().chain(&users.hidden_numbers).chain(users.unmoved_marks.keys()),
@@ -134,13 +138,19 @@ impl FileSystem {
         self.directory_users.lock().unmoved_marks.get(&number).copied()
     }
 
-    /// Precedes the reply that shows the directory `inode_number` in another parent. If any rename
+    /// Precedes the reply that shows the directory `inode_number` at `location`, in another parent. If any rename
     /// holds the kernel's lock, that system call restarts once with `ESTALE`.
-    pub(super) fn start_relocation(self: &Arc<Self>, inode_number: u64) -> Relocation {
+    pub(super) fn start_relocation(
+        self: &Arc<Self>,
+        inode_number: u64,
+        location: &Location,
+    ) -> Relocation {
         self.mark_unmoved(inode_number);
+        let may_follow_revalidation =
+            self.directory_users.lock().replaced_locations.get(&inode_number) == Some(location);
         let (file_system, path) = (self.clone(), self.lock_inodes().describe_path(inode_number));
         let task =
             tokio::spawn(async move { file_system.look_up_in_kernel(inode_number, path).await });
-        Relocation { inode_number, task }
+        Relocation { inode_number, may_follow_revalidation, task }
     }
 }
