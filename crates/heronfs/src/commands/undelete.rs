@@ -218,8 +218,7 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
         history.get(find_sequence_start(&history)).map(|first| first.retirement.time);
     let mut journals = Vec::new();
     if arguments.recursive {
-        journals =
-            take_stale_journals(&client, remote, &mut history, arguments.at.is_some()).await?;
+        journals = take_stale_journals(&client, &selector, &mut history).await?;
     }
     let selection = select_entries(history, &selector);
     // Older journals would not have been selected.

@@ -3,8 +3,11 @@
 use std::fs;
 use std::process::Stdio;
 
+use heronfs_proto::index::{Condition, Mutation, RemoveMode};
+use heronfs_proto::path::Name;
 use rustix::fs::{CWD, Mode, mkfifoat};
 
+use crate::administration::create_admin_client;
 use crate::fixture::{KillOnDrop, TestCluster, inspect_process, wait_until};
 
 #[test]
@@ -238,6 +241,34 @@ fn undelete_omits_the_journal_of_an_earlier_recursive_removal() {
     }
     cluster.run(&["undelete", "-r", "/data/run", "--within", "1h"]).expect_success();
     assert_eq!(cluster.list_paths("/data/run"), ["/data/run/db"]);
+}
+
+#[test]
+fn undelete_matches_the_journals_to_the_first_of_two_databases_that_one_rm_removed() {
+    let (cluster, runtime) = (TestCluster::start(3), tokio::runtime::Runtime::new().unwrap());
+    let client = create_admin_client(&cluster, &runtime);
+    // These follow the databases in name order, and fill the first batch of the removal.
+    let padding = cluster.get_local_path("padding");
+    fs::create_dir(&padding).unwrap();
+    for number in 0..1100 {
+        fs::create_dir(padding.join(number.to_string())).unwrap();
+    }
+    cluster.run(&["put", "-r", padding.to_str().unwrap(), "/data/run/z"]).expect_success();
+    let put_files = |names: [&str; 3], content: &[u8]| {
+        names.map(|name| cluster.put(&format!("/data/run/{name}"), content))
+    };
+    put_files(["a", "a-wal", "b"], b"first");
+    let (path, mode) = ("run".parse().unwrap(), RemoveMode::Recursive);
+    let batch = Mutation::Remove { path, condition: Condition::Always, mode };
+    runtime.block_on(client.mutate(&"data".parse::<Name>().unwrap(), batch)).unwrap();
+    put_files(["a", "b", "b-wal"], b"second");
+    cluster.run(&["rm", "-r", "/data/run"]).expect_success();
+
+    cluster.run(&["undelete", "-r", "/data/run"]).expect_success();
+    for path in ["/data/run/a", "/data/run/a-wal", "/data/run/b"] {
+        cluster.assert_content(path, b"first");
+    }
+    cluster.run(&["stat", "/data/run/b-wal"]).expect_failure(3, "not found");
 }
 
 #[test]

@@ -8,9 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::{StreamExt, TryStreamExt, stream};
 use heronfs_client::{Client, Error, has_same_content};
 use heronfs_proto::index::{Entry, IndexError, RetiredEntry, RetirementCause};
-use heronfs_proto::path::{RemotePath, VolumePath};
+use heronfs_proto::path::VolumePath;
 
-use super::MAX_CONCURRENT_REQUESTS;
+use super::selection::find_sequence_start;
+use super::{MAX_CONCURRENT_REQUESTS, Selector};
 
 /// SQLite appends these to the name of a database.
 const JOURNAL_SUFFIXES: [&str; 3] = ["-journal", WAL_SUFFIX, "-shm"];
@@ -44,13 +45,13 @@ fn is_restored_without(journal: &RetiredEntry, database: &RetiredEntry, current:
 }
 
 /// Removes the journals whose database has changed or outlived them from `history`, and returns them.
-/// `history` is sorted by time. If it `is_snapshot` of one instant, its journals match its databases.
-pub async fn take_stale_journals(
+/// `history` is sorted by time. With `--at` it is one instant, whose journals match its databases.
+pub(super) async fn take_stale_journals(
     client: &Client,
-    remote: &RemotePath,
+    selector: &Selector<'_>,
     history: &mut Vec<RetiredEntry>,
-    is_snapshot: bool,
 ) -> Result<Vec<RetiredEntry>, Error> {
+    let remote = selector.remote;
     let database_paths = BTreeSet::from_iter(history.iter().filter_map(get_database_path));
     let existing_databases: BTreeMap<_, _> = stream::iter(&database_paths)
         .map(async |path| match client.stat(&remote.with_path(path.clone())).await {
@@ -62,20 +63,33 @@ pub async fn take_stale_journals(
         .try_filter_map(async |database| Ok(database))
         .try_collect()
         .await?;
-    let last_versions: BTreeMap<_, _> = history
-        .iter()
-        .filter(|retired| retired.entry.is_file())
-        .filter_map(|retired| {
-            Some((database_paths.get(&retired.retirement.path)?, retired.clone()))
-        })
-        .collect();
+    let last_versions = map_databases(history.iter(), &database_paths);
+    let mut selected_versions = last_versions.clone();
+    if selector.at.is_none() && selector.since.is_none() {
+        // A job can create a second database while `rm -r` runs. The first one is restored.
+        let others = history.iter().filter(|retired| get_database_path(retired).is_none());
+        let others = Vec::from_iter(others.cloned());
+        let sequence = others[find_sequence_start(&others)..].iter().rev();
+        selected_versions.extend(map_databases(sequence, &database_paths));
+    }
     let is_stale = |journal: &mut RetiredEntry| {
         get_database_path(journal).is_some_and(|path| {
             let current = existing_databases.get(&path);
-            let Some(database) = last_versions.get(&path) else { return current.is_some() };
+            let Some(database) = selected_versions.get(&path) else { return current.is_some() };
+            let has_later_database = database.entry.version != last_versions[&path].entry.version;
             current.is_some_and(|current| !is_restored_without(journal, database, current))
-                || !is_snapshot && is_finished(journal, database)
+                || selector.at.is_none() && is_finished(journal, database)
+                || has_later_database && journal.entry.created > database.retirement.time
         })
     };
     Ok(history.extract_if(.., is_stale).collect())
+}
+
+/// Returns the last file of `entries` at each of `database_paths`.
+fn map_databases<'a, 'b>(
+    entries: impl Iterator<Item = &'a RetiredEntry>,
+    database_paths: &'b BTreeSet<VolumePath>,
+) -> BTreeMap<&'b VolumePath, RetiredEntry> {
+    let files = entries.filter(|retired| retired.entry.is_file());
+    files.filter_map(|it| Some((database_paths.get(&it.retirement.path)?, it.clone()))).collect()
 }

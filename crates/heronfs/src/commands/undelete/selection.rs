@@ -3,8 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use heronfs_proto::index::{RetiredEntry, Retirement, RetirementCause, UnixTime};
-use heronfs_proto::path::VolumePath;
+use heronfs_proto::index::{RetiredEntry, RetirementCause, UnixTime};
 
 /// A pause of this length always ends a sequence of removals.
 const MAX_PAUSE: Duration = Duration::from_secs(10);
@@ -12,7 +11,7 @@ const MAX_PAUSE: Duration = Duration::from_secs(10);
 /// if it is [`CLEANUP_PAUSE_FACTOR`] times longer than that cleanup and than any later pause.
 const MIN_CLEANUP_PAUSE: Duration = Duration::from_secs(1);
 const CLEANUP_PAUSE_FACTOR: u32 = 4;
-/// After a shorter pause, a path that `rm -r` removes again was recreated by a running job.
+/// Removals of one cause belong to one `rm -r` if a shorter pause separates them.
 const MIN_UNDO_PAUSE: Duration = Duration::from_secs(1);
 
 /// Returns whether `retired` was removed, not replaced.
@@ -34,22 +33,37 @@ pub fn is_within_pause(time: UnixTime, start: UnixTime) -> bool {
     time >= start || measure_interval(time, start) < MAX_PAUSE
 }
 
-/// Returns the index of the last of the `earlier` removals that belongs to the same `rm -r` as
-/// `current`. Other programs can remove files between its batches.
-///
-/// An interrupted command has the same cause as the next. It was undone if `later_paths` repeat it.
-fn find_earlier_part(
-    earlier: &[RetiredEntry],
-    current: &Retirement,
-    later_paths: &BTreeSet<&VolumePath>,
-) -> Option<usize> {
+/// Returns whether the `rm -r` that made the last of the `earlier` removals was undone before the
+/// `later` ones, `pause` after it. They then include a restored file, or repeat its last one.
+fn is_undone(earlier: &[RetiredEntry], later: &[RetiredEntry], pause: Duration) -> bool {
+    let Some(RetiredEntry { retirement: end, .. }) = earlier.last() else { return false };
+    let is_file = |it: &&RetiredEntry| !it.entry.is_directory();
+    let get_content = |RetiredEntry { entry, .. }: &RetiredEntry| {
+        (entry.modified, entry.size, entry.blobs.first().map(|blob| blob.blob_id))
+    };
+    let new_files = later.iter().filter(is_file).filter(|it| it.entry.created > end.time);
+    let new_contents = BTreeSet::from_iter(new_files.clone().map(get_content));
+    let mut files = earlier.iter().filter(is_file).filter(|it| it.retirement.cause == end.cause);
+    let is_repeated = |last: &RetiredEntry| {
+        new_files.clone().any(|it| it.retirement.path == last.retirement.path)
+    };
+    pause >= MAX_PAUSE && files.clone().next_back().is_some_and(is_repeated)
+        || files.any(|file| new_contents.contains(&get_content(file)))
+}
+
+/// Returns the index of the last removal before `index` that belongs to the same `rm -r`. Other
+/// programs can remove files between its batches. An interrupted command has the cause of the next.
+fn find_earlier_part(removals: &[RetiredEntry], index: usize) -> Option<usize> {
+    let current = &removals[index].retirement;
     let RetirementCause::RecursiveRemoval(_) = current.cause else { return None };
-    let measure_pause = |removal: &Retirement| measure_interval(removal.time, current.time);
-    let (index, removal) = (earlier.iter().map(|it| &it.retirement).enumerate().rev())
-        .take_while(|(index, it)| index + 1 == earlier.len() || measure_pause(it) < MAX_PAUSE)
-        .find(|(_, it)| it.cause == current.cause)?;
-    let is_undone = measure_pause(removal) >= MIN_UNDO_PAUSE && later_paths.contains(&removal.path);
-    (!is_undone).then_some(index)
+    let measure_pause = |it: usize| measure_interval(removals[it].retirement.time, current.time);
+    let earlier_index = (0..index)
+        .rev()
+        .take_while(|&it| it + 1 == index || measure_pause(it) < MAX_PAUSE)
+        .find(|&it| removals[it].retirement.cause == current.cause)?;
+    let pause = measure_pause(earlier_index);
+    (pause < MIN_UNDO_PAUSE || !is_undone(&removals[..=earlier_index], &removals[index..], pause))
+        .then_some(earlier_index)
 }
 
 /// Returns the index at which the last sequence of `removals` starts. They are sorted by their order.
@@ -66,7 +80,7 @@ pub fn find_sequence_start(removals: &[RetiredEntry]) -> usize {
         if removals[index].entry.created <= current.time {
             last_write = last_write.max(removals[index].entry.created);
         }
-        if let Some(earlier_index) = find_earlier_part(&removals[..index], current, &paths) {
+        if let Some(earlier_index) = find_earlier_part(removals, index) {
             command_start = command_start.min(earlier_index);
         }
         if index > command_start {
@@ -99,7 +113,7 @@ pub fn find_sequence_start(removals: &[RetiredEntry]) -> usize {
 
 #[cfg(test)]
 mod tests {
-    use heronfs_proto::index::{Entry, EntryKind, NodeId, VersionId};
+    use heronfs_proto::index::{Entry, EntryKind, NodeId, Retirement, VersionId};
 
     use super::super::{Selector, select_entries};
     use super::*;
@@ -171,12 +185,15 @@ mod tests {
         assert_eq!(find_sequence_start(&removals), 1);
     }
 
-    /// Returns the versions that `undelete -r` selects. Each of `removals` is the name of a file, the
-    /// time of its removal in milliseconds, and whether `rm -r` of an ancestor removed it.
-    fn select_versions(removals: &[(&str, i64, bool)]) -> Vec<u64> {
-        let mut history = build_removals(&Vec::from_iter(removals.iter().map(|it| (0, it.1))));
-        for (retired, &(name, _, is_recursive)) in history.iter_mut().zip(removals) {
+    /// Returns the versions that `undelete -r` selects. Each of `removals` is a name, the times of its
+    /// modification and removal in milliseconds, and whether `rm -r` of an ancestor removed it. Its
+    /// commit directly precedes the removal.
+    fn select_versions(removals: &[(&str, i64, i64, bool)]) -> Vec<u64> {
+        let times = Vec::from_iter(removals.iter().map(|it| (it.2 - 1, it.2)));
+        let mut history = build_removals(&times);
+        for (retired, &(name, modified_ms, _, is_recursive)) in history.iter_mut().zip(removals) {
             retired.retirement.path = format!("tree/{name}").parse().unwrap();
+            retired.entry.modified = UnixTime(modified_ms * 1_000_000);
             if is_recursive {
                 retired.retirement.cause = RetirementCause::RecursiveRemoval(NodeId(99));
             }
@@ -189,29 +206,32 @@ mod tests {
 
     #[test]
     fn recursive_removal_excludes_an_interrupted_one_that_was_undone() {
-        for time in [2000, 60_000] {
-            let removals = [("a", 0, true), ("a", time, true), ("b", time, true)];
-            assert_eq!(select_versions(&removals), [1, 2]);
-        }
+        let renamed =
+            [("a", 1, 9, true), ("b", 2, 9, true), ("a", 3, 2000, true), ("c", 2, 2000, true)];
+        assert_eq!(select_versions(&renamed), [2, 3]);
+        let rewritten = [("a", 1, 9, true), ("a", 2, 60_000, true), ("b", 3, 60_000, true)];
+        assert_eq!(select_versions(&rewritten), [1, 2]);
     }
 
     /// The index does not record which command removed an entry.
     #[test]
     #[should_panic(expected = "the older version is restored")]
-    fn recursive_removal_excludes_an_undone_one_whose_last_file_was_renamed() {
-        let removals = [("a", 0, true), ("b", 0, true), ("a", 60_000, true), ("c", 60_000, true)];
-        assert_eq!(select_versions(&removals), [2, 3], "the older version is restored");
+    fn recursive_removal_excludes_an_interrupted_one_whose_files_were_partly_rewritten() {
+        let removals = [("a", 1, 9, true), ("b", 2, 9, true), ("a", 3, 60_000, true)];
+        assert_eq!(select_versions(&removals), [2], "the older version is restored");
     }
 
     #[test]
     fn recursive_removal_keeps_the_first_version_of_a_file_that_a_job_recreates() {
-        let removals = [("a", 0, true), ("b", 0, true), ("a", 10, true), ("c", 10, true)];
-        assert_eq!(select_versions(&removals), [0, 1, 3]);
+        for time in [20, 2000] {
+            let removals = [("a", 1, 9, true), ("b", 2, 9, true), ("b", 15, time, true)];
+            assert_eq!(select_versions(&removals), [0, 1]);
+        }
     }
 
     #[test]
     fn recursive_removal_includes_the_removals_between_its_batches() {
-        let removals = [("a", 0, true), ("z/b", 5, false), ("z", 10, true)];
+        let removals = [("a", 1, 9, true), ("z/b", 2, 15, false), ("z", 3, 20, true)];
         assert_eq!(select_versions(&removals), [0, 2, 1]);
     }
 }
