@@ -115,4 +115,4 @@ A seventh model read them. Tests that are not listed were refactored or extended
 | The expected failures for io_uring and `sendfile` at the old end | `test_read_at_the_old_end_fails` replaces them, and allows 20 s more for the first error. | Stricter in its calls and offsets. Neither form checks the bound of 10 s. |
 | `test_metadata_is_stored_copied_and_replaced` | It ignored `x-amz-meta-mtime`, which a slow copy now reports. | Weaker: any value passed. It must now precede `LastModified` by over 1 s. |
 | `upload_of_a_spare_blob_fails_at_once_if_the_credential_is_rejected` | It lost its bound of half the timeout. | Stricter: the rejections end after a sixth, so a later failure is impossible. |
-| `deletion_frees_the_name_of_a_creation_whose_founders_are_gone` | It replaces the test in which a forced recovery did that. | As strict for the new command, and it creates the volume again. The old behavior [deleted volumes in use](bugs/forced-recovery-deletes-used-volume.md). |
+| `retirement_of_a_founder_completes_an_interrupted_creation` | It replaces the tests in which a forced recovery, and then `volume delete`, freed the name of a creation whose founders were silent. | Narrower: it needs `retire`. The old behaviors [deleted volumes in use](bugs/forced-recovery-deletes-used-volume.md) and [lost writes](bugs/abandoned-group-accepts-writes.md). |

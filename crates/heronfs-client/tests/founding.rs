@@ -5,6 +5,7 @@ mod support;
 use std::time::Duration;
 
 use futures::future::join_all;
+use heronfs_proto::consensus::GroupRequest;
 use heronfs_proto::index::{Mutation, Query, Reply};
 use heronfs_proto::path::Name;
 use heronfs_proto::{Contact, PeerId, VolumeId};
@@ -48,14 +49,33 @@ async fn volume_that_is_created_again_never_has_the_numbers_of_its_predecessor()
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn deletion_frees_the_name_of_a_creation_whose_founders_are_gone() {
+async fn retirement_of_a_founder_completes_an_interrupted_creation() {
     let cluster = EmbeddedCluster::start().await;
-    let (client, name) = (cluster.create_client(), "lost".parse::<Name>().unwrap());
-    let volume_id = register_volume_without_voters(&cluster, &name).await;
+    let (client, name) = (cluster.create_client(), "begun".parse::<Name>().unwrap());
+    let (volume_id, mut voters) = (VolumeId::new(name.as_str(), 1), Vec::new());
+    for address in &cluster.seeds {
+        let founder = client.get_peer_status(*address).await.unwrap().summary.contact;
+        client.call_group_member(founder, GroupRequest::Reserve(volume_id)).await.unwrap();
+        voters.push(founder);
+    }
+    let creation = Mutation::CreateVolume { name: name.clone(), volume_id, voters };
+    client.mutate(Group::Root, creation).await.unwrap();
+    cluster.start_peer(cluster.seeds.len(), &cluster.seeds).await;
 
-    let deletion = client.with_timeout(Duration::from_secs(8)).delete_volume(&name).await;
-    assert_eq!(deletion.unwrap(), volume_id);
-    assert_ne!(client.create_volume(&name).await.unwrap(), volume_id);
+    client.retire_peer(cluster.seeds[0], drop).await.unwrap();
+    let reply = client.query(Group::Root, Query::GetVolume(name.clone())).await.unwrap();
+    assert!(matches!(&reply, Reply::Volume(record) if record.is_founded), "{reply:?}");
+    assert_eq!(client.delete_volume(&name).await.unwrap(), volume_id);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn deletion_keeps_an_interrupted_creation_whose_founders_are_silent() {
+    let cluster = EmbeddedCluster::start().await;
+    let (client, name) = (cluster.create_client(), "used".parse::<Name>().unwrap());
+    let volume_id = register_volume_without_voters(&cluster, &name).await;
+    client.with_timeout(Duration::from_secs(2)).delete_volume(&name).await.unwrap_err();
+    let reply = client.query(Group::Root, Query::GetVolume(name)).await.unwrap();
+    assert!(matches!(&reply, Reply::Volume(record) if record.volume_id == volume_id), "{reply:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -20,8 +20,6 @@ const VOTER_POLL_INTERVAL: Duration = Duration::from_millis(20);
 impl Client {
     /// Deletes the volume `name` with its grants and settings, or completes a deletion that was
     /// interrupted. The volume must have no entries, retained versions or pending uploads.
-    ///
-    /// If its creation is incomplete and no voter can be found, it is deleted without that check.
     pub async fn delete_volume(&self, name: &Name) -> Result<VolumeId> {
         self.require_admin_role()?;
         let reply = self.query(Group::Root, Query::GetVolume(name.clone())).await?;
@@ -29,14 +27,7 @@ impl Client {
             expect_reply!(reply, Reply::Volume(record) => record)?;
         if !is_founded {
             // Only its group can say that the volume is empty.
-            if let Err(error) = self.create_volume(name).await {
-                if !matches!(error, Error::OutcomeUnknown(_))
-                    || !self.list_group_members(volume_id.ring_key()).await?.is_empty()
-                {
-                    return Err(error);
-                }
-                return self.abandon_volume(name, volume_id).await.map(|()| volume_id);
-            }
+            self.create_volume(name).await?;
         }
         self.abandon_spare_blobs(name).await;
         let outcome = self.mutate(name, Mutation::CloseVolume(volume_id)).await?;

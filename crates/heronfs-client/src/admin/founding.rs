@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryStreamExt};
 use heronfs_net::write_private_file;
 use heronfs_proto::consensus::{
     GenesisRecord, GroupRequest, GroupResponse, MIN_VOTER_COUNT, TARGET_VOTER_COUNT, VoterRank,
@@ -21,7 +21,9 @@ use heronfs_proto::index::{
 };
 use heronfs_proto::path::Name;
 use heronfs_proto::ring::PeerInfo;
-use heronfs_proto::{BootTime, Contact, FeatureLevel, Incarnation, RingKey, Role, VolumeId};
+use heronfs_proto::{
+    BootTime, Contact, FeatureLevel, Incarnation, PeerId, RingKey, Role, VolumeId,
+};
 use heronfs_routing::Group;
 use tokio::time::{sleep, timeout};
 
@@ -34,9 +36,6 @@ const GENESIS_SIGNATURE_CONTEXT: &str = "genesis";
 const RESERVATION_COUNT: usize = TARGET_VOTER_COUNT + 3;
 /// After the first founder has succeeded, the others have this long. The leader adds the rest.
 const FOUNDER_GRACE_PERIOD: Duration = Duration::from_millis(500);
-/// The version numbers that are skipped after a group whose last one is unknown. A forced recovery
-/// skips at least twice as many, so the numbers of its epochs stay apart too.
-const ABANDONED_ID_COUNT: u64 = 1 << 35;
 
 impl Client {
     /// Founds the root group once `min_peer_count` peers are in the ring, and returns false if it
@@ -80,9 +79,14 @@ impl Client {
             }
             reply => Some(expect_reply!(reply?, Reply::Volume(record) => record)?),
         };
-        let Some(VolumeRecord { volume_id, voters, is_founded: false, .. }) = record else {
-            return Err(IndexError::AlreadyExists(format!("/{name}")).into());
-        };
+        match record {
+            Some(record) if !record.is_founded => self.complete_creation(record).await,
+            _ => Err(IndexError::AlreadyExists(format!("/{name}")).into()),
+        }
+    }
+
+    async fn complete_creation(&self, record: VolumeRecord) -> Result<VolumeId> {
+        let VolumeRecord { ref name, volume_id, voters, .. } = record;
         let founding = async {
             let predecessor = self.get_predecessor(name).await?;
             let record = GenesisRecord { volume_id, name: Some(name.clone()), voters };
@@ -97,18 +101,26 @@ impl Client {
         match founding.await {
             Ok(_) => Ok(volume_id),
             Err(error) => Err(Error::OutcomeUnknown(format!(
-                "volume {name:?} is registered but may be incomplete; repeat the command or, if its \
-                 founders are gone for good, run `heronfs volume delete` ({error})"
+                "volume {name:?} is registered but may be incomplete; repeat the command ({error})"
             ))),
         }
     }
 
-    /// Records the deletion of the volume `name` without its group, and so with all its files.
-    pub(super) async fn abandon_volume(&self, name: &Name, volume_id: VolumeId) -> Result<()> {
-        let last_id = self.get_predecessor(name).await?.map_or(0, |volume| volume.last_id);
-        let volume = DeletedVolume { volume_id, last_id: last_id + ABANDONED_ID_COUNT };
-        let deletion = Mutation::DeleteVolume { name: name.clone(), volume };
-        self.mutate(Group::Root, deletion).await.map(drop)
+    /// Completes the interrupted creations that need the reservation of `founder_id`. It skips those
+    /// with a silent or retiring founder, whose group might never start, and then block a retirement.
+    pub(super) async fn complete_creations_of(&self, founder_id: PeerId) -> Result<()> {
+        let client = self.with_timeout(PEER_TIMEOUT.min(self.timeout()));
+        for record in client.list_volumes().try_collect::<Vec<_>>().await? {
+            if record.is_founded || record.voters.iter().all(|it| it.peer_id != founder_id) {
+                continue;
+            }
+            let statuses =
+                join_all(record.voters.iter().map(|it| client.get_peer_status(*it))).await;
+            if statuses.into_iter().all(|status| status.is_ok_and(|it| !it.summary.is_retiring)) {
+                self.complete_creation(record).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Returns the last deleted volume that had `name`.

@@ -74,6 +74,12 @@ impl Client {
         let peer = self.identify_peer(address).await?;
         self.require_admin_role()?;
         self.check_remaining_peers(peer).await?;
+        // A retirement moves groups, but no reservations. It does not need the root index.
+        if let Some(peer_id) = peer.peer_id
+            && let Err(error) = self.complete_creations_of(peer_id).await
+        {
+            tracing::debug!(%error, "cannot complete the interrupted creations of volumes");
+        }
         let mut response =
             self.retry_call(peer, Request::SetRetiring(true), STARTUP_TIMEOUT).await?;
         // Another command may have passed the first check at the same time.
