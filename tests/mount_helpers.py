@@ -141,7 +141,20 @@ def run_shell(script: str, directory: Path) -> subprocess.CompletedProcess:
 
 
 def find_watchdog(daemon: subprocess.Popen) -> int:
-    return int(subprocess.check_output(["pgrep", "--newest", "--parent", str(daemon.pid)]))
+    """`pgrep` reads every command line, and so waits for any process whose memory map is locked."""
+    start_times = {}
+
+    def find_children() -> bool:
+        for name in filter(str.isdigit, os.listdir("/proc")):
+            with suppress(OSError):
+                fields = Path(f"/proc/{name}/stat").read_bytes().rpartition(b")")[2].split()
+                if fields and int(fields[1]) == daemon.pid:
+                    start_times[int(name)] = int(fields[19]), int(name)
+        return bool(start_times)
+
+    # A scan during a restart can miss both processes.
+    wait_until(find_children, "a watchdog")
+    return max(start_times, key=start_times.__getitem__)
 
 
 def count_waiting_threads(process_id: int, function_pattern: str) -> int:

@@ -91,3 +91,12 @@ def test_asynchronous_write_in_more_parts_than_max_background_completes(
         limit_path.write_text("100")
         write.result(TIMEOUT_S)
     check_equal(is_complete, True)
+
+
+@expect_failure(reason="a child's `close` of an inherited descriptor looks like any other")
+def test_child_process_commits_no_mapping_of_its_parent(directory, second_directory):
+    directory.write_remote("file", b"a")
+    with open(directory / "file", "r+b") as file, map_without_descriptor(file.fileno(), 1) as data:
+        data[0] = b"b"
+        subprocess.run(["true"], check=True)
+        check_equal((second_directory / "file").read_bytes(), b"a")
