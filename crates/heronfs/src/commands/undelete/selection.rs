@@ -222,6 +222,20 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the removal is divided")]
+    fn recursive_removal_is_whole_although_a_job_rewrites_its_last_file_much_later() {
+        let removals = [("a", 1, 9, true), ("b", 2, 9, true), ("b", 3, 60_000, true)];
+        assert_eq!(select_versions(&removals), [0, 1], "the removal is divided");
+    }
+
+    #[test]
+    #[should_panic(expected = "the removal is divided")]
+    fn recursive_removal_includes_an_interrupted_one_of_which_one_file_was_restored() {
+        let removals = [("a", 1, 9, true), ("b", 2, 9, true), ("a", 1, 2000, true)];
+        assert_eq!(select_versions(&removals).len(), 2, "the removal is divided");
+    }
+
+    #[test]
     fn recursive_removal_keeps_the_first_version_of_a_file_that_a_job_recreates() {
         for time in [20, 2000] {
             let removals = [("a", 1, 9, true), ("b", 2, 9, true), ("b", 15, time, true)];
