@@ -116,3 +116,6 @@ A seventh model read them. Tests that are not listed were refactored or extended
 | `test_metadata_is_stored_copied_and_replaced` | It ignored `x-amz-meta-mtime`, which a slow copy now reports. | Weaker: any value passed. It must now precede `LastModified` by over 1 s. |
 | `upload_of_a_spare_blob_fails_at_once_if_the_credential_is_rejected` | It lost its bound of half the timeout. | Stricter: the rejections end after a sixth, so a later failure is impossible. |
 | `retirement_of_a_founder_completes_an_interrupted_creation` | It replaces the tests in which a forced recovery, and then `volume delete`, freed the name of a creation whose founders were silent. | Narrower: it needs `retire`. The old behaviors [deleted volumes in use](bugs/forced-recovery-deletes-used-volume.md) and [lost writes](bugs/abandoned-group-accepts-writes.md). |
+| `test_asynchronous_write_in_more_parts_than_max_background_completes`, an expected failure | It stopped checking the write's result after [one failure](bugs/barrier-misses-sleeping-thread.md). | Weaker. Restored; it passed 83 runs, 75 of them on overloaded cores. |
+| `background_scrub_progresses_although_each_run_is_shorter_than_its_interval` | Its period is 12 s instead of 6 s. | As strict: a pass now takes half of the period, so the interval is the same. |
+| `find_watchdog` | It reads `/proc` itself, and waits for a child. | No assertion changed. |

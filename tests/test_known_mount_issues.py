@@ -9,11 +9,13 @@ from contextlib import ExitStack
 
 import pytest
 
-from local_cluster import TIMEOUT_S, pause_processes, wait_until
+from local_cluster import TIMEOUT_S, pause_processes, start_cluster, wait_until
+from lock_helpers import LockProcess, run_local_call
 from mount_helpers import (
     LEASE_BOUND_S,
     MIB,
     count_waiting_threads,
+    find_watchdog,
     map_without_descriptor,
     run_asynchronous_io,
 )
@@ -89,7 +91,7 @@ def test_asynchronous_write_in_more_parts_than_max_background_completes(
             pool.submit(os.preadv, zeros.fileno(), [mapping], 0).result(TIMEOUT_S)
         is_complete = bool(wait([write], 2).done)
         limit_path.write_text("100")
-        write.result(TIMEOUT_S)
+        assert write.result(TIMEOUT_S) == 8 * MIB
     check_equal(is_complete, True)
 
 
@@ -100,3 +102,52 @@ def test_child_process_commits_no_mapping_of_its_parent(directory, second_direct
         data[0] = b"b"
         subprocess.run(["true"], check=True)
         check_equal((second_directory / "file").read_bytes(), b"a")
+
+
+@expect_failure(reason="the restart of the rename is taken for the repeat of a revalidation")
+def test_directory_that_returns_to_a_name_that_it_once_took_can_be_renamed(
+    cluster, second_directory, prefix, tmp_path
+):
+    for name in "live/current", "staging/new", "done":
+        (second_directory / name).mkdir(parents=True)
+    path = tmp_path / "data" / prefix
+    with cluster.start_mount(tmp_path) as daemon, ExitStack() as stack:
+        live, done = (os.open(path / name, os.O_PATH) for name in ("live", "done"))
+        stack.callback(lambda: list(map(os.close, (live, done))))
+        for name in "live/current", "staging/new":
+            (path / name).stat()
+        for source, destination in ("staging/new", "live/current"), ("live/current", "staging/new"):
+            (second_directory / source).rename(second_directory / destination)
+            (path / destination).stat()
+        assert not (path / "live/current").exists()
+        # A lookup by the watchdog would move the entry first.
+        stack.enter_context(pause_processes([find_watchdog(daemon)]))
+        (second_directory / "staging/new").rename(second_directory / "live/current")
+        try:
+            os.rename("current", "current", src_dir_fd=live, dst_dir_fd=done)
+        except OSError as error:
+            assert error.errno == errno.ESTALE
+            pytest.fail("the rename got `ESTALE`")
+
+
+@expect_failure(reason="the kernel moves no entry while a rename between directories is running")
+def test_path_below_a_moved_directory_is_found_during_an_unrelated_rename(tmp_path):
+    volume = tmp_path / "mount/data"
+    with ExitStack() as stack:
+        cluster = stack.enter_context(start_cluster(tmp_path / "cluster", 3))
+        stack.enter_context(cluster.start_mount(tmp_path / "mount"))
+        renamer = stack.enter_context(LockProcess())
+        for name in "old/moved/inner", "new", "source/other", "destination":
+            (volume / name).mkdir(parents=True)
+        cluster.run("mv", "/data/old/moved", "/data/new/moved")
+        # The index then answers lookups, but accepts no writes.
+        with pause_processes(cluster.list_peer_process_ids()[:1]):
+            paths = [str(volume / name / "other") for name in ("source", "destination")]
+            assert renamer.run_call("access", paths[0], os.F_OK)
+            renamer.start_call("rename", *paths)
+            # A lookup before the rename has taken its lock would move the entry.
+            assert not renamer.has_result(3)
+            result = run_local_call("listdir", volume / "new/moved/inner")
+        renamer.receive_result()
+    assert result in ([], "ESTALE")
+    check_equal(result, [])
