@@ -51,6 +51,7 @@ They came from reading the code and from scenarios.
 | `audit locks`, 20 minutes on 3 and on 9 peers | 22592f1 | No violation. |
 | `concurrent_mounts.py 600` | 22592f1 | It passed, with 3,509 acknowledged appends. |
 | 97 rounds of forced recoveries on 5 to 12 peers | 4e69b98 to 0a11d4b | No violation. One more run lost a file after a recovery in a partition. That was [the documented loss](bugs/write-after-partition-reaches-old-leader.md) before the two sides meet. |
+| 20 of 100 peers off and back under writes to 30 volumes: at random, with 5 voters of a volume, with 7 of the root index, and in a power cut of the rest | f5989a7, 5d312fa1 | No file was lost. While they were off, 1 to 8 volumes refused writes; all accepted them within 11 s of their return. |
 
 ## Leads that nobody has tried
 
