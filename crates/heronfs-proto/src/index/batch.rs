@@ -61,4 +61,16 @@ mod tests {
             assert_eq!(decode::<Reply>(&encode(&reply)).is_ok(), is_accepted);
         }
     }
+
+    #[test]
+    #[should_panic(expected = "the list is decoded")]
+    fn long_list_of_empty_strings_does_not_decode() {
+        let mutation = Mutation::SetVolumeUsers {
+            name: "data".parse().unwrap(),
+            volume_id: crate::VolumeId::new("data", 1),
+            sequence: 1,
+            users: vec![String::new(); 1_000_000],
+        };
+        assert!(decode::<Mutation>(&encode(&mutation)).is_err(), "the list is decoded");
+    }
 }
