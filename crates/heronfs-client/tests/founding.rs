@@ -48,24 +48,64 @@ async fn volume_that_is_created_again_never_has_the_numbers_of_its_predecessor()
     assert!(info.sequence >= predecessor.last_id, "{info:?} follows {predecessor:?}");
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn retirement_of_a_founder_completes_an_interrupted_creation() {
-    let cluster = EmbeddedCluster::start().await;
-    let (client, name) = (cluster.create_client(), "begun".parse::<Name>().unwrap());
+/// Registers `name` with the seeds as its founders, of which the first `reserved_count` have a
+/// reservation, and adds a peer. `edit_founders` changes the recorded contacts.
+async fn interrupt_creation(
+    cluster: &EmbeddedCluster,
+    name: &Name,
+    reserved_count: usize,
+    edit_founders: impl FnOnce(&mut [Contact]),
+) -> VolumeId {
+    let client = cluster.create_client();
     let (volume_id, mut voters) = (VolumeId::new(name.as_str(), 1), Vec::new());
     for address in &cluster.seeds {
-        let founder = client.get_peer_status(*address).await.unwrap().summary.contact;
-        client.call_group_member(founder, GroupRequest::Reserve(volume_id)).await.unwrap();
-        voters.push(founder);
+        voters.push(client.get_peer_status(*address).await.unwrap().summary.contact);
     }
+    for founder in &voters[..reserved_count] {
+        client.call_group_member(*founder, GroupRequest::Reserve(volume_id)).await.unwrap();
+    }
+    edit_founders(&mut voters);
     let creation = Mutation::CreateVolume { name: name.clone(), volume_id, voters };
     client.mutate(Group::Root, creation).await.unwrap();
     cluster.start_peer(cluster.seeds.len(), &cluster.seeds).await;
+    volume_id
+}
+
+async fn assert_retirement_completes_creation(edit_founders: impl FnOnce(&mut [Contact])) {
+    let cluster = EmbeddedCluster::start().await;
+    let (client, name) = (cluster.create_client(), "begun".parse::<Name>().unwrap());
+    let volume_id = interrupt_creation(&cluster, &name, 3, edit_founders).await;
 
     client.retire_peer(cluster.seeds[0], drop).await.unwrap();
     let reply = client.query(Group::Root, Query::GetVolume(name.clone())).await.unwrap();
-    assert!(matches!(&reply, Reply::Volume(record) if record.is_founded), "{reply:?}");
+    let is_founded = matches!(&reply, Reply::Volume(record) if record.is_founded);
+    assert!(is_founded, "the creation is incomplete: {reply:?}");
     assert_eq!(client.delete_volume(&name).await.unwrap(), volume_id);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn retirement_of_a_founder_completes_an_interrupted_creation() {
+    assert_retirement_completes_creation(|_| {}).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the creation is incomplete")]
+async fn retirement_completes_a_creation_whose_founder_has_a_new_address() {
+    assert_retirement_completes_creation(|founders| founders[2].address = founders[1].address)
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the retirement does not end")]
+async fn retirement_ends_although_the_other_founders_have_lost_their_reservations() {
+    let mut cluster = EmbeddedCluster::start().await;
+    // Of 3 founders, an ordinary recovery would count the two without a log.
+    cluster.seeds.push(cluster.start_peer(3, &cluster.seeds).await);
+    interrupt_creation(&cluster, &"begun".parse().unwrap(), 1, |_| {}).await;
+    let client = cluster.create_client().with_timeout(Duration::from_secs(5));
+    let retirement = client.retire_peer(cluster.seeds[0], drop);
+    let result = tokio::time::timeout(Duration::from_secs(20), retirement).await;
+    result.expect("the retirement does not end").unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
