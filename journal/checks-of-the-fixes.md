@@ -39,20 +39,34 @@ They came from reading the code and from scenarios.
 | Histories and upgrades | 71df543 | [`sendfile`](bugs/sendfile-reports-old-end.md) |
 | The mount's and the clients' last fixes | 22592f1 | [A logging producer](bugs/logged-producer-escapes-put.md), [a lost unlock error](bugs/rename-takes-unlock-error.md), [a refused `rmdir`](bugs/refused-rmdir-publishes-partial-file.md), [`ftruncate`](bugs/hidden-caller-cannot-truncate.md) |
 | The fixes of those finds | 897976b | [A killed `mv`](bugs/killed-rename-follows-removed-lock.md), [a later holder](bugs/unlock-error-fails-later-holder.md), [a refused rename](bugs/refused-rename-publishes-partial-file.md), [a journal's removal](bugs/journal-removal-takes-unlock-error.md), [a skipped commit](bugs/unlock-error-skips-commit.md) |
+| The core: 10 histories with about 55,000 requests and 317 faults; about 12,000 whole-file reads through 19 shutdowns of a fifth of 30 to 110 peers | f5989a7 | [An undone `rm -r`](bugs/undelete-joins-interrupted-removal.md), [an omitted WAL](bugs/repeated-undelete-omits-journal.md), [an earlier WAL](bugs/undelete-restores-earlier-journal.md), [a subdirectory](bugs/undelete-of-subdirectory-restores-earlier-removal.md), [an older directory](bugs/undelete-prefers-older-directory.md), [a split ring](bugs/split-ring-without-seed-hides-holders.md), [a false "full"](bugs/returning-peer-makes-cluster-look-full.md) |
+| The mount in daily use | f5989a7 | [Stored mappings](bugs/unlock-commits-earlier-stores.md), [a nested lock](bugs/inner-release-takes-unlock-error.md), [repeated output](bugs/unlocks-store-output-repeatedly.md), [a shared log](bugs/unlock-makes-log-conflict.md) |
+| The operator's tools and S3; the scrub | f5989a7, 1679ba0d | [A hidden time](bugs/restore-hides-modification-time.md), [a read-only backup](bugs/read-only-backup-refuses-update.md), [closed output](bugs/closed-output-stops-servers.md), [a later marker](bugs/undelete-restores-later-marker.md), [an endless pass](bugs/scrub-never-returns-to-old-chunks.md) |
+| The mount's fixes of those finds | 5e14f34f to 3245f47e | [A raised length](bugs/grant-leaves-length-of-other-inode.md), [a swapped directory](bugs/swapped-directory-fails-open.md), [a late release](bugs/late-release-skips-writeback.md), [a child process](bugs/child-process-commits-mapping.md) |
+| The index's fixes | 5e14f34f to 1436534f | [A rejecting seed](bugs/rejecting-seed-ends-upload.md), [a deleted volume in use](bugs/forced-recovery-deletes-used-volume.md), [an abandoned group](bugs/abandoned-group-accepts-writes.md) |
+| The commands' fixes | 96eee040 to 1436534f | [A job's stub](bugs/undelete-prefers-recreated-file.md), [a divided removal](bugs/undelete-splits-recursive-removal.md), [a skipped link](bugs/undelete-omits-files-below-skipped-link.md), [a first](bugs/undelete-omits-journal-of-first-database.md), [a second database](bugs/undelete-restores-journal-of-second-database.md), [a recreated directory](bugs/undelete-takes-recreation-for-undo.md), [a slow scrub](bugs/growth-delays-scrub.md) |
+| The final product code | f13b74d8 | [A returned directory](bugs/returned-directory-fails-rename.md), [an unrelated rename](bugs/unrelated-rename-fails-open.md), [a first listing](bugs/renamed-alias-fails-listing.md), [a long `rm -r`](bugs/undelete-divides-long-removal.md), [one restored file](bugs/undelete-divides-at-restored-file.md), [a moved founder](bugs/retirement-skips-moved-founder.md), [an endless `retire`](bugs/retirement-starts-group-without-quorum.md), [a refused append](bugs/append-is-taken-for-noappend.md) |
 
 ## Other runs
 
 | run | build | result |
 |---|---|---|
-| 10,000 seeds of `random_clock_faults_keep_locks_names_and_the_order_of_versions` | 2f5131f | None failed. |
-| 10,000 differential sequences | 56788ba | None differed. |
-| 3,000 seeds of `heronfs-sim` | ccc3cf9 | 5 left a small index unavailable for writes. None violated safety. |
+| 10,000 seeds of `random_clock_faults_keep_locks_names_and_the_order_of_versions` | 5e14f34f | None failed. |
+| 10,000 differential sequences | e8f4b612 | None differed. |
+| 3,000 seeds of `heronfs-sim` | 5e14f34f | 5 left a small index unavailable for writes. None violated safety. |
 | 24 histories on 3 to 9 peers, with 189,223 operations and 705 faults; 6 included an upgrade from 9e1822f with a rollback | 23271b2 to 897976b; 6 on the last | No loss and no wrong bytes. `sendfile` reported an old end in 3. |
-| `audit locks`, 20 minutes on 3 and on 9 peers | 22592f1 | No violation. |
-| `concurrent_mounts.py 600` | 22592f1 | It passed, with 3,509 acknowledged appends. |
+| 14 histories on 3 to 9 peers, with 131,127 operations and 402 faults; 4 included an upgrade from 9e1822f, a rollback and `finalize`. Data of 8004884 was opened too. | f13b74d8 | No violation. In one upgrade of 4 peers, 19 calls failed while a peer was wiped and restarted, which was not examined. |
+| `audit locks`, 20 minutes on 3 and on 9 peers | f13b74d8; 3245f47e | No violation. |
+| `concurrent_mounts.py 600` | 8f6e3ee8 | It passed, with 3,070 acknowledged appends. |
 | 97 rounds of forced recoveries on 5 to 12 peers | 4e69b98 to 0a11d4b | No violation. One more run lost a file after a recovery in a partition. That was [the documented loss](bugs/write-after-partition-reaches-old-leader.md) before the two sides meet. |
 | 20 of 100 peers off and back under writes to 30 volumes: at random, with 5 voters of a volume, with 7 of the root index, and in a power cut of the rest | f5989a7, 5d312fa1 | No file was lost. While they were off, 1 to 8 volumes refused writes; all accepted them within 11 s of their return. |
 
 ## Leads that nobody has tried
 
 - SQLite with `nolock=1` and `mmap_size` may let a lookup move an untouched mapping.
+- A founder may keep an unused reservation. If its removal record is evicted, the request that completes a creation could give it an initial log again.
+- `retire --cancel` has no effect while `retire` still completes creations.
+- A program that opens a database between an interrupted `undelete -r` and its repeat sees it without its journal.
+- A query that meets only a rejecting seed in an outage ends as "permission denied".
+- A failed io_uring write of a hidden caller without a mapping or a descriptor of its ring could erase another host's append.
+- Among peers of both releases, `retire` of the last founder of an interrupted creation once had not ended after 60 s.
