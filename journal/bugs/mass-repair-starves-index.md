@@ -29,6 +29,8 @@
   gossip, because an unprivileged thread cannot raise its priority again.
 - **Regressions of the throttle, both fixed:** [seventh copies](seventh-copy-after-convergence.md) and [slow repair](lagging-peer-delays-repair.md).
 - **Remains:** [growth on one core](growth-on-one-core-makes-surplus.md) no longer fails reads, but makes surplus copies.
+  With 20,000 files instead of 6,000, and the test suites on the same machine, one run at f13b74d8 had 6 of 37 reads fail with "no holder served",
+  and up to 13 copies. That has no fix and no test.
 - **Cost (reasoned):** one more connection between a leader and each follower, a handshake between followers at an election, and about
   15 bytes in each consensus message. A failed leader is replaced later while round trips are slow.
 - **Tests:** `index_exchanges_messages_while_the_control_thread_does_not_run`, `group_serves_writes_while_each_message_takes_over_a_second`,
