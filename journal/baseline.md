@@ -1,7 +1,12 @@
 # The baseline
 
-The tag `baseline` is commit 7315e74: the first version that ran end to end with its real-process tests. It has the
-reader swarm, but none of steps 2 to 5 of `read-scheduler.md`. Later versions are measured against it.
+**The baseline is commit 6a71c743, release 0.2.0.** Every figure of 0.3.0 is measured against it, alternately and at least
+three times each. It stores disk format 3 at feature level 2.
+
+## The baseline of 0.1.0
+
+Commit 7315e74 was the first version that ran end to end with its real-process tests. It has the
+reader swarm, but none of steps 2 to 5 of `read-scheduler.md`. Release 0.1.0 was measured against it.
 
 Measured on an idle 32-vCPU guest, alternately with 386e6fe, seeds 1, 2 and 3. No read failed, no check was violated, and
 `night` with seed 1 passed the copy-count check on both.
