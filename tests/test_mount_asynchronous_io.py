@@ -57,7 +57,8 @@ def test_io_uring_read_stops_at_the_end_of_the_file(directory, flags):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Linux does not advance the position")
 def test_io_uring_writes_at_the_current_position_follow_each_other(directory):
-    with open(os.open(directory / "file", os.O_WRONLY | os.O_CREAT | os.O_DIRECT), "wb") as file:
+    directory.write_remote("file", b"xx")
+    with open(os.open(directory / "file", os.O_WRONLY), "wb") as file:
         for content in b"a", b"b":
             run_io_uring(IORING_OP_WRITE, file.fileno(), bytearray(content), CURRENT_POSITION)
     assert directory.read_remote("file") == b"ab"
