@@ -15,6 +15,7 @@ use heronfs_client::RemoveMode;
 use heronfs_proto::BootTime;
 use rustix::fs::OFlags;
 
+use crate::credentials::Credentials;
 use crate::dispatcher::Dispatcher;
 use crate::draft::{Caller, WriteOrigin};
 use crate::inode_table::Location;
@@ -36,7 +37,12 @@ fn convert_mode(mode: Mode) -> u32 {
 }
 
 fn convert_name(request: &Request, parent: INodeNo, name: &OsStr) -> RequestedName {
-    RequestedName { parent: parent.0, name: name.into(), thread_id: request.pid() }
+    RequestedName {
+        parent: parent.0,
+        name: name.into(),
+        caller: request.into(),
+        thread_id: request.pid(),
+    }
 }
 
 impl RequestedName {
@@ -96,12 +102,13 @@ impl Filesystem for Dispatcher {
         _: bool,
         reply: ReplyAttr,
     ) {
-        let (handle_id, thread_id) = (handle.map(|handle| handle.0), request.pid());
+        let (handle_id, caller) = (handle.map(|handle| handle.0), Credentials::from(request));
         self.dispatch_change(request, reply, [ChangeTarget::Inode(inode.0)], async move |fs| {
-            match fs.serve_kernel_inode_lock(handle_id).await {
-                Some(result) => result,
-                None => fs.set_attributes(inode.0, handle_id, changes, thread_id).await,
+            if let Some(result) = fs.serve_kernel_inode_lock(handle_id).await {
+                return result;
             }
+            fs.require_attribute_access(caller, inode.0, handle_id.is_some(), &changes).await?;
+            fs.set_attributes(inode.0, handle_id, changes, caller.thread_id).await
         });
     }
 
@@ -127,6 +134,7 @@ impl Filesystem for Dispatcher {
         }
         let (name, mode) = (convert_name(request, parent, name), convert_mode(mode));
         self.dispatch_change(request, reply, [name.build_target()], async move |fs| {
+            fs.require_creation_access(&name).await?;
             fs.create_empty_file(name, mode).await
         });
     }
@@ -144,6 +152,7 @@ impl Filesystem for Dispatcher {
     ) {
         let (name, mode) = (convert_name(request, parent, name), convert_mode(mode));
         self.dispatch_change(request, reply, [name.build_target()], async move |fs| {
+            fs.require_creation_access(&name).await?;
             fs.create_directory(name, mode).await
         });
     }
@@ -160,6 +169,7 @@ impl Filesystem for Dispatcher {
     ) {
         let (name, target) = (convert_name(request, parent, name), target.to_owned());
         self.dispatch_change(request, reply, [name.build_target()], async move |fs| {
+            fs.require_creation_access(&name).await?;
             fs.create_symlink(name, &target).await
         });
     }
@@ -167,14 +177,16 @@ impl Filesystem for Dispatcher {
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let (name, mode) = (convert_name(request, parent, name), RemoveMode::File);
         self.dispatch_change(request, reply, [name.build_target()], async move |fs| {
-            fs.remove_entry(name, mode).await
+            fs.require_removal_access(&name).await?;
+            fs.remove_entry(name, mode).await.inspect(|()| fs.record_entry_change(parent.0))
         });
     }
 
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let (name, mode) = (convert_name(request, parent, name), RemoveMode::EmptyDirectory);
         self.dispatch_change(request, reply, [name.build_target()], async move |fs| {
-            fs.remove_entry(name, mode).await
+            fs.require_removal_access(&name).await?;
+            fs.remove_entry(name, mode).await.inspect(|()| fs.record_entry_change(parent.0))
         });
     }
 
@@ -193,6 +205,7 @@ impl Filesystem for Dispatcher {
         let destination = convert_name(request, new_parent, new_name);
         let targets = [source.build_target(), destination.build_target()];
         self.dispatch_change(request, reply, targets, async move |fs| {
+            fs.require_rename_access(&source, &destination).await?;
             fs.rename_entry(source, destination, flags).await
         });
     }
@@ -212,18 +225,21 @@ impl Filesystem for Dispatcher {
     ) {
         let (name, mode) = (convert_name(request, parent, name), convert_mode(mode));
         self.dispatch_change(request, reply, [name.build_target()], async move |fs| {
-            fs.create_file(name, mode, convert_flags(flags)).await
+            fs.require_creation_access(&name).await?;
+            let result = fs.create_file(name, mode, convert_flags(flags)).await;
+            result.inspect(|_| fs.record_entry_change(parent.0))
         });
     }
 
     fn open(&self, request: &Request, inode: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
-        let (flags, thread_id) = (convert_flags(flags) - OFlags::CREATE, request.pid());
+        let (flags, caller) = (convert_flags(flags) - OFlags::CREATE, Credentials::from(request));
         let targets = flags.contains(OFlags::TRUNC).then_some(ChangeTarget::Inode(inode.0));
         self.dispatch_change(request, reply, targets, async move |fs| {
-            match fs.open_writeback(inode.0, thread_id) {
-                Some(opened) => Ok(opened),
-                None => fs.open_file(inode.0, flags, thread_id).await,
+            if let Some(opened) = fs.open_writeback(inode.0, caller.thread_id) {
+                return Ok(opened);
             }
+            fs.require_open_access(caller, inode.0, flags).await?;
+            fs.open_file(inode.0, flags, caller.thread_id).await
         });
     }
 
@@ -415,9 +431,10 @@ impl Filesystem for Dispatcher {
     }
 
     fn opendir(&self, request: &Request, inode: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        let thread_id = request.pid();
+        let caller = Credentials::from(request);
         self.dispatch_query(request, reply, async move |fs| {
-            Ok(fs.open_directory(inode.0, thread_id))
+            fs.require_access(caller, inode.0, AccessFlags::R_OK).await?;
+            Ok(fs.open_directory(inode.0, caller.thread_id))
         });
     }
 
@@ -452,9 +469,9 @@ impl Filesystem for Dispatcher {
     }
 
     fn access(&self, request: &Request, inode: INodeNo, mask: AccessFlags, reply: ReplyEmpty) {
-        let thread_id = request.pid();
+        let caller = Credentials::from(request);
         self.dispatch_query(request, reply, async move |fs| {
-            fs.check_access(inode.0, mask, thread_id).await
+            fs.check_access(inode.0, mask, caller).await
         });
     }
 

@@ -110,6 +110,10 @@ impl Writers {
         self.0.iter().map(|writer| writer.process_id.unwrap_or(0)).chain(overflow)
     }
 
+    pub(crate) fn contains_thread(&self, thread_id: u32) -> bool {
+        self.0.iter().any(|writer| writer.caller.thread_id == thread_id)
+    }
+
     pub(crate) fn contains(&self, caller: Caller) -> bool {
         self.0.len() > MAX_WRITER_COUNT || self.0.iter().any(|writer| writer.matches_caller(caller))
     }

@@ -15,6 +15,7 @@ use crate::draft_content::DraftContent;
 use crate::errno::Result;
 use crate::inode_table::Location;
 use crate::kernel_cache::KernelCache;
+use crate::local_time::LocalTime;
 use crate::lock_table::{Holder, Lock};
 use crate::running_operations::RunningOperations;
 
@@ -64,6 +65,9 @@ pub(crate) struct InodeState {
     pub unobserved_offset: Option<u64>,
     /// `ctime`, which never decreases.
     pub changed: UnixTime,
+    pub local_time: Option<LocalTime>,
+    /// A writer of the draft has been sent the attributes since their last change.
+    pub has_writer_seen_times: bool,
     pub handles: BTreeMap<u64, Handle>,
     pub writers: Writers,
     /// It has been opened for reading.
@@ -162,6 +166,8 @@ impl Inode {
     ) -> Arc<Self> {
         let state = InodeState {
             changed: entry.changed(),
+            local_time: None,
+            has_writer_seen_times: false,
             entry,
             validated_at,
             received_at: BootTime::now(),
@@ -227,6 +233,10 @@ impl InodeState {
         self.draft.as_ref().map_or(self.entry.size, |draft| draft.length)
     }
 
+    pub(crate) fn get_mode(&self) -> u32 {
+        self.draft.as_ref().and_then(|draft| draft.mode).unwrap_or(self.entry.mode) & 0o7777
+    }
+
     pub(crate) fn get_draft_kind(&self) -> Option<DraftKind> {
         self.draft.as_ref().map(|draft| draft.kind)
     }
@@ -273,7 +283,9 @@ impl InodeState {
 
     pub(crate) fn set_entry(&mut self, entry: Entry, validated_at: BootTime) {
         self.file.take_if(|file| file.entry().version != entry.version);
-        self.changed = self.changed.max(entry.changed());
+        if !self.local_time.is_some_and(|time| time.is_unchanged(&entry)) {
+            self.changed = self.changed.max(entry.changed());
+        }
         (self.entry, self.validated_at, self.received_at) = (entry, validated_at, BootTime::now());
     }
 
@@ -288,6 +300,7 @@ impl InodeState {
     /// Advances `ctime`, also if the clock of the index is ahead of this host's.
     pub(crate) fn advance_change_time(&mut self) {
         self.changed = UnixTime::now().max(UnixTime(self.changed.0.saturating_add(1)));
+        self.has_writer_seen_times = false;
     }
 
     /// Records a change of `kind` that leaves `length` bytes, and starts a draft if necessary.

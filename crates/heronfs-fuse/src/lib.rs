@@ -6,6 +6,7 @@
 
 mod adapter;
 mod busy_poll;
+mod credentials;
 mod dispatcher;
 mod draft;
 mod draft_content;
@@ -15,9 +16,11 @@ mod inode_table;
 mod interruption;
 mod kernel_cache;
 mod listed_entries;
+mod local_time;
 mod lock_requests;
 mod lock_table;
 mod memory_searches;
+mod mount_point;
 mod open_inodes;
 mod operations;
 mod page_readers;
@@ -40,7 +43,6 @@ use std::ffi::OsString;
 use std::io;
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 use std::sync::Arc;
 
 use fuser::{Config, InitFlags, KernelConfig, MountOption, Session, SessionACL};
@@ -49,6 +51,7 @@ use tokio::sync::oneshot;
 
 use crate::busy_poll::BusyPoller;
 use crate::dispatcher::Dispatcher;
+use crate::mount_point::FreeMountPoint;
 use crate::operations::FileSystem;
 use crate::spool::SpoolDirectory;
 use crate::unmount_watch::UnmountWatch;
@@ -96,15 +99,16 @@ pub async fn serve_mount(
     on_ready: impl FnOnce(),
     shutdown: impl Future<Output = ()>,
 ) -> io::Result<()> {
+    let free_mount_point = FreeMountPoint::acquire(mount_point)?;
     let spool_limit_bytes = options.spool_limit_bytes.max(MIN_SPOOL_LIMIT_BYTES);
     let spool_directory = SpoolDirectory::open(&options.spool_directory, spool_limit_bytes)?;
-    detach_dead_mount(mount_point)?;
-    let (absolute_path, watchdog) = (mount_point.canonicalize()?, Watchdog::new()?);
+    let (absolute_path, watchdog) = (free_mount_point.absolute_path.clone(), Watchdog::new()?);
     let file_system =
         Arc::new(FileSystem::new(client, absolute_path.clone(), spool_directory, watchdog));
     let poller = Arc::new(BusyPoller::default());
     let dispatcher = Dispatcher::new(file_system.clone(), poller.clone());
     let mut session = Session::new(dispatcher, mount_point, &build_session_config(&options))?;
+    drop(free_mount_point);
     let mut command =
         file_system.watchdog.build_command(session.as_fd(), &options.watchdog_arguments)?;
     let watchdog = command.spawn()?;
@@ -141,20 +145,13 @@ pub async fn serve_mount(
         result = supervision => result,
         () = shutdown => Ok(()),
     };
-    let unmount_result = tokio::task::spawn_blocking(move || unmounter.unmount()).await;
+    // After a lazy unmount, the path can lead to the mount of another daemon.
+    let unmount_result = match unmount_watch.is_at_mount_point() {
+        true => tokio::task::spawn_blocking(move || unmounter.unmount()).await,
+        false => Ok(Ok(())),
+    };
     file_system.finish_drafts(false).await;
     result.and(unmount_result?)
-}
-
-/// A daemon that was killed leaves a mount on which every call fails. This lets it restart.
-fn detach_dead_mount(mount_point: &Path) -> io::Result<()> {
-    if mount_point.metadata().is_err_and(|error| {
-        matches!(error.kind(), io::ErrorKind::NotConnected | io::ErrorKind::ConnectionAborted)
-    }) {
-        tracing::info!(mount_point = %mount_point.display(), "detaching a mount without a daemon");
-        Command::new("fusermount3").args(["-u", "-z", "--"]).arg(mount_point).status()?;
-    }
-    Ok(())
 }
 
 fn build_session_config(options: &MountOptions) -> Config {

@@ -72,7 +72,7 @@ pub(crate) fn is_own_namespace() -> bool {
 }
 
 /// Returns an empty string if the status of `thread_id` is unreadable.
-fn read_status(thread_id: u32) -> String {
+pub(crate) fn read_status(thread_id: u32) -> String {
     let status = fs::read(format!("/proc/{thread_id}/status")).unwrap_or_default();
     String::from_utf8_lossy(&status).into_owned()
 }

@@ -27,7 +27,7 @@ pub(crate) struct UnmountWatch {
     is_detached: AtomicBool,
 }
 
-fn read_device_number(path: &Path) -> Option<(u32, u32)> {
+pub(crate) fn read_device_number(path: &Path) -> Option<(u32, u32)> {
     let attributes = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty()).ok()?;
     Some((attributes.stx_dev_major, attributes.stx_dev_minor))
 }
@@ -50,13 +50,16 @@ impl UnmountWatch {
         })
     }
 
+    /// Returns whether the mount point still leads to this mount.
+    pub(crate) fn is_at_mount_point(&self) -> bool {
+        read_device_number(&self.mount_point) == self.device_number
+    }
+
     /// Records whether the mount is detached and still connected.
     pub(crate) fn check_detachment(&self) {
         // Without a requested event, `poll` reports only the error of an ended connection.
         let mut connection = [PollFd::new(&self.connection, PollFlags::empty())];
-        if read_device_number(&self.mount_point) != self.device_number
-            && poll(&mut connection, Some(&Timespec::default())) == Ok(0)
-        {
+        if !self.is_at_mount_point() && poll(&mut connection, Some(&Timespec::default())) == Ok(0) {
             self.is_detached.store(true, Ordering::Relaxed);
         }
     }

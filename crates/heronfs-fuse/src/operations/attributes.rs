@@ -9,6 +9,7 @@ use heronfs_proto::BootTime;
 use heronfs_proto::index::UnixTime;
 
 use super::FileSystem;
+use crate::credentials::Credentials;
 use crate::errno::{Result, translate_error, translate_node_error};
 use crate::inode::Inode;
 use crate::inode_table::{ALIAS_MARKER, ROOT_INODE};
@@ -54,6 +55,7 @@ impl FileSystem {
         };
         let validation = if needs_lease { self.validate_version(&inode).await } else { Ok(None) };
         self.prepare_attribute_reply(&inode).await;
+        inode.lock_state().record_stat(thread_id);
         let mut reply = self.build_attributes(&inode);
         if validation.is_err() {
             reply.timeout = Duration::ZERO;
@@ -70,14 +72,14 @@ impl FileSystem {
         Ok(reply)
     }
 
-    /// Serves `chdir` and `access`. Access is granted by volume. Of the mode, the kernel enforces
-    /// only that a file needs an execute bit to be run.
+    /// Serves `chdir` and `access`. Both the mode and the volume's grant must permit `mask`.
     pub(crate) async fn check_access(
         &self,
         inode_number: u64,
         mask: AccessFlags,
-        thread_id: u32,
+        caller: Credentials,
     ) -> Result<()> {
+        let thread_id = caller.thread_id;
         self.finish_lookups(thread_id);
         if inode_number == ROOT_INODE {
             return if mask.contains(AccessFlags::W_OK) { Err(Errno::EACCES) } else { Ok(()) };
@@ -89,6 +91,7 @@ impl FileSystem {
         if self.is_volume(inode_number) {
             Box::pin(self.get_directory_attributes(&inode)).await?;
         }
+        self.require_access(caller, inode_number, mask).await?;
         if mask == AccessFlags::X_OK
             && inode.is_directory()
             && !is_working_directory_visible(thread_id)
@@ -98,9 +101,14 @@ impl FileSystem {
         if mask.contains(AccessFlags::W_OK) {
             self.require_write_access(&inode.volume).await?;
         }
-        let FileAttr { kind, perm, .. } = self.build_attributes(&inode).attributes;
-        let is_executable = kind != FileType::RegularFile || perm & 0o111 != 0;
-        if is_executable || !mask.contains(AccessFlags::X_OK) { Ok(()) } else { Err(Errno::EACCES) }
+        Ok(())
+    }
+
+    /// Follows the creation or removal of a file in `directory`, which the index may not know yet.
+    pub(crate) fn record_entry_change(&self, directory: u64) {
+        if let Ok(inode) = self.get_inode(directory) {
+            inode.lock_state().record_entry_change();
+        }
     }
 
     /// The kernel caches the name of a volume, which may have been deleted since.
@@ -185,6 +193,7 @@ impl FileSystem {
         {
             let state = &mut *locked.lock_state();
             state.advance_change_time();
+            state.local_time.take_if(|_| modified.is_some());
             if let Some(draft) = &mut state.draft {
                 (draft.mode, draft.modified) =
                     (mode.or(draft.mode), modified.unwrap_or(draft.modified));
@@ -214,9 +223,7 @@ impl FileSystem {
 
     pub(super) fn build_attributes(&self, inode: &Inode) -> InodeAttributes {
         let state = inode.lock_state();
-        let (size, draft) = (state.get_reported_length(), state.draft.as_ref());
-        let mode = draft.and_then(|draft| draft.mode).unwrap_or(state.entry.mode);
-        let modified = draft.map_or(state.entry.modified, |draft| draft.modified);
+        let (size, modified) = (state.get_reported_length(), state.get_modification_time());
         let attributes = FileAttr {
             ino: INodeNo(inode.number),
             size,
@@ -226,7 +233,7 @@ impl FileSystem {
             ctime: state.changed.into(),
             crtime: state.entry.created.into(),
             kind: get_file_type(&state.entry),
-            perm: (mode & 0o7777) as u16,
+            perm: state.get_mode() as u16,
             nlink: u32::from(!state.is_unlinked && !state.is_removed),
             blksize: if size < LARGE_FILE_BYTES {
                 PREFERRED_IO_BYTES
@@ -256,8 +263,8 @@ impl FileSystem {
             perm: 0o555,
             // For a directory, 1 tells `find` that the number of subdirectories is unknown.
             nlink: 1,
-            uid: self.owner.0,
-            gid: self.owner.1,
+            uid: self.owner.user_id,
+            gid: self.owner.group_id,
             rdev: 0,
             blksize: PREFERRED_IO_BYTES,
             flags: 0,

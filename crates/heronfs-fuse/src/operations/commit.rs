@@ -87,6 +87,7 @@ impl FileSystem {
             self.take_sync_error(locked.inode);
         }
         *locked.content = None;
+        locked.lock_state().keep_seen_times(&entry);
         self.set_version(locked, entry, started_at);
         let mut state = locked.lock_state();
         state.draft = None;

@@ -66,7 +66,10 @@ impl FileSystem {
             }
         }
         let mut lookup = ThreadLookup::new(location, previous)?;
-        let mut result = self.find_inode(&path, &mut lookup, requested.thread_id).await;
+        let mut result = match self.require_search_access(&requested).await {
+            Ok(()) => self.find_inode(&path, &mut lookup, requested.thread_id).await,
+            Err(errno) => Err(errno),
+        };
         if let Ok(reply) = result
             && !reply.is_directory()
             && self.commit_hidden_appends(reply.attributes.ino.0).await

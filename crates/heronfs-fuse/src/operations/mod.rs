@@ -11,6 +11,7 @@ mod moved_directories;
 mod namespace;
 mod open;
 mod page_cache;
+mod permissions;
 mod polling;
 mod read;
 mod stale_length;
@@ -36,6 +37,7 @@ pub(crate) use open::build_placeholder;
 use parking_lot::{Mutex, MutexGuard};
 use tokio_util::task::TaskTracker;
 
+use crate::credentials::{Credentials, EntryOwner};
 use crate::errno::{Result, translate_error};
 use crate::inode::Inode;
 use crate::inode_table::{InodeTable, Location, ROOT_INODE};
@@ -87,7 +89,7 @@ pub(crate) struct FileSystem {
     /// The volumes that a lookup has found, so that the removal of a grant is reported as such.
     found_volumes: Mutex<HashSet<Name>>,
     commits: TaskTracker,
-    owner: (u32, u32),
+    owner: EntryOwner,
     mounted_at: SystemTime,
 }
 
@@ -102,6 +104,7 @@ pub(crate) struct Descriptor {
 pub(crate) struct RequestedName {
     pub parent: u64,
     pub name: Box<OsStr>,
+    pub caller: Credentials,
     pub thread_id: u32,
 }
 
@@ -137,7 +140,10 @@ impl FileSystem {
             volumes: Mutex::default(),
             found_volumes: Mutex::default(),
             commits: TaskTracker::new(),
-            owner: (rustix::process::getuid().as_raw(), rustix::process::getgid().as_raw()),
+            owner: EntryOwner {
+                user_id: rustix::process::getuid().as_raw(),
+                group_id: rustix::process::getgid().as_raw(),
+            },
             mounted_at: SystemTime::now(),
         }
     }

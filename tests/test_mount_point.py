@@ -1,0 +1,40 @@
+"""Two daemons and one mount point."""
+
+import subprocess
+
+from local_cluster import TIMEOUT_S, wait_until
+
+
+def test_second_mount_on_one_directory_is_refused(cluster, tmp_path, prefix):
+    path = tmp_path / "mount/data" / prefix
+    with cluster.start_mount(tmp_path / "mount"), open(path, "wb"):
+        with cluster.start("mount", tmp_path / "mount") as second_daemon:
+            assert second_daemon.wait(30) == 1
+        assert path.exists()
+
+
+def test_one_of_several_concurrent_mounts_succeeds(cluster, tmp_path):
+    with (
+        cluster.start("mount", tmp_path) as first,
+        cluster.start("mount", tmp_path) as second,
+        cluster.start("mount", tmp_path) as third,
+    ):
+        daemons = first, second, third
+        wait_until(lambda: [it.poll() for it in daemons].count(1) == 2, "two refusals", 30)
+        assert (tmp_path / "data").is_dir()
+    assert not tmp_path.is_mount()
+
+
+def test_detached_daemon_leaves_the_mount_of_its_successor(cluster, tmp_path):
+    mount_point = tmp_path / "mount"
+    with cluster.start_mount(mount_point) as old_daemon:
+        holder = subprocess.Popen(["sleep", "600"], cwd=mount_point / "data")
+        try:
+            subprocess.run(["fusermount3", "-u", "-z", mount_point], check=True)
+            with cluster.start_mount(mount_point):
+                old_daemon.terminate()
+                assert old_daemon.wait(TIMEOUT_S) == 0
+                assert (mount_point / "data").is_dir()
+        finally:
+            holder.kill()
+            holder.wait()
