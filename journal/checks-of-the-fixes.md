@@ -33,11 +33,11 @@ They came from reading the code and from scenarios.
 | The operator's tools and the library | 8aa9c45 | [A wiped peer in a retirement](bugs/wiped-peer-blocks-retirement.md), [`retire --cancel`](bugs/waiting-retire-undoes-cancellation.md), [unusable peers](bugs/retire-counts-unusable-peer.md), [an empty range](bugs/empty-range-skips-lease.md), [the downgrade](bugs/package-downgrade-prompts.md), [a failed `put -r`](bugs/failed-put-changes-attributes.md) |
 | The mount's new fixes | e03596a to 1e2de21 | [Hidden appends](bugs/appends-hidden-after-remote-truncation.md) and [writes](bugs/replacement-hidden-after-remote-change.md), [a removed lock file](bugs/removed-lock-file-passes-lock-early.md), [SQLite in WAL mode](bugs/sqlite-wal-uses-two-inodes.md), [a removed grant](bugs/removed-grant-fails-other-volumes.md), [a blocked reader](bugs/blocked-reader-delays-append.md), [`stat` in an outage](bugs/lookup-fails-appender-in-outage.md), [`O_DIRECT`](bugs/direct-read-ignores-kill.md), [io_uring](bugs/io-uring-read-misses-replacement.md), [gdbm](bugs/gdbm-loses-keys.md) |
 | The mount's fixes of those finds | 1e2de21 | [A failed asynchronous write](bugs/failed-asynchronous-write-truncates.md), [a moved mapping](bugs/lookup-moves-untouched-mapping.md), [a renamed lock directory](bugs/renamed-directory-passes-lock-early.md), [hidden writes after a commit](bugs/replacement-hidden-after-remote-change.md), [disjoint ranges](bugs/disjoint-ranges-conflict-on-one-mount.md), [a killed `chmod`](bugs/killed-chmod-blocks-directory.md) |
-| The clients' new fixes | 4e69b98, 1e2de21 | [FIFOs](bugs/fifo-hides-killed-producer.md), [a false refusal](bugs/unrelated-kill-refuses-put.md), [`LastModified`](bugs/chmod-sets-date-back.md), [a backup's root](bugs/backup-root-keeps-old-mode.md), [parts](bugs/copy-object-drops-parts.md), [encodings](bugs/upgrade-hides-stored-hashes.md) |
+| The clients' new fixes | 4e69b98, 1e2de21 | FIFOs, a false refusal, [`LastModified`](bugs/chmod-sets-date-back.md), a backup's root, [parts](bugs/copy-object-drops-parts.md), [encodings](bugs/upgrade-hides-stored-hashes.md) |
 | The index's new fixes | 4e69b98, ec92039 | [A stale voter](bugs/stale-voter-stops-upgraded-index.md), [the steps for a conflict](bugs/restart-hides-recovery-conflict.md), [a cut link](bugs/cut-link-blocks-small-recovery.md) |
-| The clients and uploads | 23271b2 | [Grouped stages](bugs/grouped-stages-hide-killed-producer.md), [an opened backup](bugs/repeated-get-opens-private-backup.md), [a revocation](bugs/revocation-delays-write.md), [a stalled write](bugs/write-waits-for-repair.md) |
+| The clients and uploads | 23271b2 | Grouped stages, [an opened backup](bugs/repeated-get-opens-private-backup.md), [a revocation](bugs/revocation-delays-write.md), [a stalled write](bugs/write-waits-for-repair.md) |
 | Histories and upgrades | 71df543 | [`sendfile`](bugs/sendfile-reports-old-end.md) |
-| The mount's and the clients' last fixes | 22592f1 | [A logging producer](bugs/logged-producer-escapes-put.md), [a lost unlock error](bugs/rename-takes-unlock-error.md), [a refused `rmdir`](bugs/refused-rmdir-publishes-partial-file.md), [`ftruncate`](bugs/hidden-caller-cannot-truncate.md) |
+| The mount's and the clients' last fixes | 22592f1 | A logging producer, [a lost unlock error](bugs/rename-takes-unlock-error.md), [a refused `rmdir`](bugs/refused-rmdir-publishes-partial-file.md), [`ftruncate`](bugs/hidden-caller-cannot-truncate.md) |
 | The fixes of those finds | 897976b | [A killed `mv`](bugs/killed-rename-follows-removed-lock.md), [a later holder](bugs/unlock-error-fails-later-holder.md), [a refused rename](bugs/refused-rename-publishes-partial-file.md), [a journal's removal](bugs/journal-removal-takes-unlock-error.md), [a skipped commit](bugs/unlock-error-skips-commit.md) |
 | The core: 10 histories with about 55,000 requests and 317 faults; about 12,000 whole-file reads through 19 shutdowns of a fifth of 30 to 110 peers | f5989a7 | [An undone `rm -r`](bugs/undelete-joins-interrupted-removal.md), [an omitted WAL](bugs/repeated-undelete-omits-journal.md), [an earlier WAL](bugs/undelete-restores-earlier-journal.md), [a subdirectory](bugs/undelete-of-subdirectory-restores-earlier-removal.md), [an older directory](bugs/undelete-prefers-older-directory.md), [a split ring](bugs/split-ring-without-seed-hides-holders.md), [a false "full"](bugs/returning-peer-makes-cluster-look-full.md) |
 | The mount in daily use | f5989a7 | [Stored mappings](bugs/unlock-commits-earlier-stores.md), [a nested lock](bugs/inner-release-takes-unlock-error.md), [repeated output](bugs/unlocks-store-output-repeatedly.md), [a shared log](bugs/unlock-makes-log-conflict.md) |

@@ -94,3 +94,30 @@ A journal was restored if `rm -r` followed its removal within 1 s, if it was the
 
 Omitted journals are dropped before the sequence is computed, so those of a running program no longer hide an earlier removal.
 The temporary files of other programs still depend on the pause.
+
+## The output of a program
+
+A pipe reports the same end of file whether its writer has finished or died, so `job | heronfs put - /data/result` stored a prefix and exited 0.
+
+| option | verdict |
+|---|---|
+| `--size` | Exact, but few producers know their size. Kept. |
+| Search `/proc` for the writers of the pipe, and refuse if a signal killed one (0.2.0) | 214 lines, widened four times, and still wrong both ways: 6 tests showed a missed failure and 2 a false refusal, which discards a stream that may not be repeatable. It cannot see another user's process, a remote one, or one that was reaped before `put` started. It needed Linux 6.15, and reading all descriptors took 0.55 s on a host with 58,000. Deleted. |
+| Also refuse on an exit code, in that search | `grep` and `diff` exit 1 with complete output, and a short producer ends before the search, so scripts would fail at random. |
+| Let `put` run the command | **Chosen.** Only a parent reliably learns an exit status. |
+
+The cost is that `put -` again stores the output of a killed producer. The replaced version is retained.
+
+- `put` keeps its own write end of the pipe until the child has exited with code 0, so the uploader never sees the end of an incomplete output.
+  Waiting for the child after the end of the input would have stopped the keep-alives of the upload, and a child that closes its output and runs
+  for 10 more minutes would have lost it.
+- The exit code is the child's, as for `timeout` and `env`. It can equal a code of heronfs, but each of those also means that nothing was acknowledged.
+- Ctrl-C reaches both processes, and `tcpdump` then exits 0. A signal to `put` therefore always wins over the child's status.
+- `put -r -- "$directory" /data/x` was valid before, so two words after a `--` that nothing precedes are still `LOCAL` and `REMOTE`.
+
+## The mode of a root
+
+`get -r` into an existing directory cannot know whether that is a backup or a shared directory, so it keeps its mode. `put -r` then applied that
+mode, and a restore opened a private directory. An extended attribute on the root covered only roots that `get -r` had created, on file systems that
+have such attributes. Now `put -r` only removes permissions from an existing root, and `get -r` warns when it leaves one more open than its source.
+The three expected failures that asked `get -r` to change a root that it cannot identify are replaced by a test of that round trip.

@@ -10,11 +10,10 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import BINARY, TIMEOUT_S, start_cluster, wait_until
+from local_cluster import start_cluster, wait_until
 from lock_helpers import LockProcess
 from mount_helpers import MIB, create_directory
 from s3_helpers import BUCKET, list_keys
-from test_local_files import KERNEL_VERSION, put_from_pipe
 from test_mount_asynchronous_io import CURRENT_POSITION, IORING_OP_READ, run_io_uring
 from test_mount_open_files import RWF_NOAPPEND
 from test_s3_mapping import get_content_headers
@@ -77,13 +76,6 @@ def test_undelete_restores_a_tree_whose_removal_a_commit_overlapped(directory):
     check_equal(directory.has_remote("tree/first"), True)
 
 
-@expect_failure(reason="`grep` and `diff` also exit 1, with complete output")
-def test_put_refuses_the_output_of_a_producer_that_fails(cluster, prefix):
-    argv = ["sh", "-c", "head -c 4M /dev/zero; exit 1"]
-    with subprocess.Popen(argv, stdout=subprocess.PIPE) as producer:
-        check_equal(put_from_pipe(cluster, prefix, producer.stdout).returncode, 1)
-
-
 def test_close_ends_a_posix_lock_whose_thread_has_ended(directory):
     directory.write_remote("file", b"a")
     with LockProcess() as other, open(directory / "file", "rb") as earlier:
@@ -118,58 +110,6 @@ def test_io_uring_reads_at_the_current_position_follow_each_other(directory):
         for buffer in buffers:
             assert run_io_uring(IORING_OP_READ, file.fileno(), buffer, CURRENT_POSITION) == 1
     check_equal(b"".join(buffers), b"ab")
-
-
-@expect_failure(reason="`/proc` hides the descriptors of another user")
-@pytest.mark.skipif(os.geteuid() != 0, reason="a process of another user needs root")
-def test_put_refuses_the_output_of_a_killed_producer_of_another_user(cluster, prefix):
-    argv = ["sh", "-c", "head -c 4M /dev/zero; kill -9 $$"]
-    with subprocess.Popen(argv, stdout=subprocess.PIPE, user=65534, cwd="/") as producer:
-        argv = ["setpriv", "--bounding-set=-sys_ptrace", BINARY, "put", "-", f"/data/{prefix}"]
-        options = {"env": cluster.environment, "timeout": TIMEOUT_S, "capture_output": True}
-        result = subprocess.run(argv, stdin=producer.stdout, **options)
-    assert result.returncode == 0 or b"signal 9" in result.stderr, result.stderr
-    check_equal(result.returncode, 1)
-
-
-@expect_failure(reason="only the standard input of a stage is followed")
-def test_put_follows_a_fifo_argument_to_a_killed_producer(cluster, prefix, tmp_path):
-    os.mkfifo(fifo := tmp_path / "fifo")
-    script = 'sh -c "$DUMP" > "$FIFO" & cat "$FIFO" | "$@"'
-    variables = {"FIFO": str(fifo), "DUMP": "head -c 4M /dev/zero; kill -9 $$"}
-    argv = ["sh", "-c", script, "sh", BINARY, "put", "-", f"/data/{prefix}"]
-    result = subprocess.run(argv, env=cluster.environment | variables, timeout=TIMEOUT_S)
-    assert result.returncode in (0, 1)
-    check_equal(result.returncode, 1)
-
-
-@expect_failure(reason="the writers of a FIFO are found by its path")
-def test_put_finds_a_killed_producer_on_a_hard_link_of_its_fifo(cluster, prefix, tmp_path):
-    os.mkfifo(fifo := tmp_path / "fifo")
-    os.link(fifo, link := tmp_path / "link")
-    argv = ["sh", "-c", 'exec > "$0"; head -c 4M /dev/zero; kill -9 $$', link]
-    with subprocess.Popen(argv), open(fifo, "rb") as pipe:
-        exit_code = put_from_pipe(cluster, prefix, pipe).returncode
-    assert exit_code in (0, 1)
-    check_equal(exit_code, 1)
-
-
-@expect_failure(reason="`put` cannot know that a script has recovered")
-@pytest.mark.skipif(KERNEL_VERSION < (6, 15), reason="the kernel keeps no status for a pidfd")
-def test_put_accepts_the_output_of_a_script_that_recovers_from_a_killed_stage(cluster, prefix):
-    script = '(sh -c "head -c 4M /dev/zero; kill -9 \\$\\$" | cat || true; echo end) | "$@"'
-    argv = ["bash", "-c", script, "bash", BINARY, "put", "-", f"/data/{prefix}"]
-    result = subprocess.run(argv, env=cluster.environment, timeout=TIMEOUT_S)
-    assert result.returncode in (0, 1)
-    check_equal(result.returncode, 0)
-
-
-@expect_failure(reason="a writer's standard input need not be the source of its output")
-def test_put_accepts_complete_output_although_the_writers_input_is_killed(cluster, prefix):
-    with subprocess.Popen(["sleep", str(TIMEOUT_S)], stdout=subprocess.PIPE) as dispatcher:
-        argv = ["sh", "-c", f"head -c 4M /dev/zero; kill -9 {dispatcher.pid}; cat"]
-        with subprocess.Popen(argv, stdin=dispatcher.stdout, stdout=subprocess.PIPE) as worker:
-            check_equal(put_from_pipe(cluster, prefix, worker.stdout).returncode, 0)
 
 
 @expect_failure(reason="a directory that outlives its marker loses the marker's metadata")
@@ -214,20 +154,3 @@ def test_bootstrap_without_its_genesis_record_founds_no_second_index_at_level_1(
     with pytest.raises(AssertionError, match="exited with"), start_cluster(tmp_path, 3) as cluster:
         assert cluster.run("stat", "/data/file", check=False).returncode == 3
         pytest.fail("a second index answers")
-
-
-@expect_failure(reason="only an extended attribute marks the root of a backup")
-@pytest.mark.skipif(os.geteuid() != 0, reason="a mount of ramfs needs root")
-def test_repeated_get_follows_the_permissions_of_a_root_on_ramfs(cluster, prefix, tmp_path):
-    source, mount_point = tmp_path / "source", tmp_path / "ramfs"
-    for path in source, mount_point:
-        path.mkdir()
-    subprocess.run(["mount", "-t", "ramfs", "ramfs", mount_point], check=True)
-    try:
-        for mode in 0o755, 0o700:
-            source.chmod(mode)
-            cluster.run("put", "-r", source, f"/data/{prefix}")
-            cluster.run("get", "-r", f"/data/{prefix}", mount_point / "backup")
-        check_equal(oct((mount_point / "backup").stat().st_mode & 0o777), oct(0o700))
-    finally:
-        subprocess.run(["umount", mount_point], check=True)

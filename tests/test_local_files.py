@@ -9,7 +9,6 @@ import signal
 import subprocess
 import time
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
@@ -21,7 +20,6 @@ from test_s3_mapping import upload_parts
 
 # More than `put -r` opens at once.
 FILE_COUNT = 300
-KERNEL_VERSION = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
 
 
 @contextmanager
@@ -151,129 +149,10 @@ def test_put_notices_a_change_that_keeps_the_timestamps(cluster, prefix, tmp_pat
         subprocess.run(["umount", "--lazy", disk], check=True)
 
 
-@pytest.mark.parametrize(
-    ("ending", "is_stored"),
-    [
-        ("kill -9 $$", False),
-        ("sh -c 'kill -SEGV $$'; exit", False),
-        ("kill $$", True),
-        ("exit 1", True),
-        ("sleep 60 & kill -9 $!", True),
-    ],
-)
-def test_put_refuses_the_output_of_a_killed_producer(cluster, prefix, ending, is_stored):
-    # The output exceeds the pipe's buffer, so the producer ends after `put` has started.
-    argv = ["sh", "-c", f"ulimit -c 0; head -c 4M /dev/zero; {ending}"]
-    with subprocess.Popen(argv, stdout=subprocess.PIPE) as producer:
-        result = put_from_pipe(cluster, prefix, producer.stdout)
-    assert result.returncode == (0 if is_stored else 1), result.stderr
-    assert (cluster.run("stat", f"/data/{prefix}", check=False).returncode == 0) == is_stored
-
-
-def test_put_stores_the_log_of_a_killed_producer(cluster, prefix):
-    argv = ["sh", "-c", "head -c 4M /dev/zero; kill -9 $$"]
-    with subprocess.Popen(argv, stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as producer:
-        assert put_from_pipe(cluster, prefix, producer.stdout).returncode == 0
-
-
-def test_put_refuses_the_output_of_a_pipeline_whose_first_stage_is_killed(cluster, prefix):
-    argv = ["sh", "-c", "head -c 4M /dev/zero; kill -9 $$"]
-    with (
-        subprocess.Popen(argv, stdout=subprocess.PIPE) as first,
-        subprocess.Popen(["cat"], stdin=first.stdout, stdout=subprocess.PIPE) as second,
-    ):
-        assert b"signal 9" in put_from_pipe(cluster, prefix, second.stdout).stderr
-
-
-@pytest.mark.skipif(KERNEL_VERSION < (6, 15), reason="the kernel keeps no status for a pidfd")
-def test_put_refuses_the_output_of_a_killed_producer_that_is_reaped(cluster, prefix):
-    argv = ["sh", "-c", "head -c 4M /dev/zero; kill -9 $$"]
-    read_end, write_end = os.pipe()
-    with subprocess.Popen(argv, stdout=write_end) as producer, ThreadPoolExecutor() as pool:
-        result = pool.submit(put_from_pipe, cluster, prefix, read_end)
-        producer.wait(TIMEOUT_S)
-        os.close(write_end)
-    os.close(read_end)
-    assert b"signal 9" in result.result().stderr
-
-
-@pytest.mark.xfail(strict=True, reason="nothing remains of the producer but its output")
-def test_put_refuses_the_output_of_a_producer_that_was_killed_before_its_start(cluster, prefix):
-    with subprocess.Popen(
-        ["sh", "-c", "echo part; kill -9 $$"], stdout=subprocess.PIPE
-    ) as producer:
-        producer.wait(TIMEOUT_S)
-        assert put_from_pipe(cluster, prefix, producer.stdout).returncode != 0
-
-
-def check_refusal(cluster, prefix, result):
-    assert b"signal 9" in result.stderr
-    assert result.returncode == 1
-    assert cluster.run("stat", f"/data/{prefix}", check=False).returncode == 3
-
-
-def test_put_refuses_the_output_of_a_killed_producer_on_another_descriptor(cluster, prefix):
-    read_end, write_end = os.pipe()
-    script = f"dd if=/dev/zero of=/dev/fd/{write_end} bs=4M count=1 status=none; kill -9 $$"
-    with subprocess.Popen(["sh", "-c", script], pass_fds=[write_end]), open(read_end) as pipe:
-        os.close(write_end)
-        check_refusal(cluster, prefix, put_from_pipe(cluster, prefix, pipe))
-
-
-def test_put_refuses_the_output_of_a_killed_producer_on_a_fifo(cluster, prefix, tmp_path):
-    os.mkfifo(fifo := tmp_path / "fifo")
-    argv = ["sh", "-c", 'exec > "$0"; head -c 4M /dev/zero; kill -9 $$', fifo]
-    with subprocess.Popen(argv), open(fifo, "rb") as pipe:
-        check_refusal(cluster, prefix, put_from_pipe(cluster, prefix, pipe))
-
-
-@pytest.mark.skipif(KERNEL_VERSION < (6, 15), reason="the kernel keeps no status for a pidfd")
-@pytest.mark.parametrize(
-    "script",
-    [
-        'sh -c "$DUMP" | tee "$FIFO" > /dev/null & "$@" < "$FIFO"',
-        'sh -c "$DUMP" > "$FIFO" & cat < "$FIFO" | "$@"',
-        'timeout 60 sh -c "$DUMP_TO_FIFO" & "$@" < "$FIFO"; exit',
-        '(sh -c "$DUMP" | cat) | "$@"',
-    ],
-    ids=["tee", "earlier FIFO", "distant writer", "grouped stages"],
-)
-def test_put_follows_fifos_to_a_killed_producer(cluster, prefix, tmp_path, script):
-    os.mkfifo(fifo := tmp_path / "fifo")
-    variables = {"FIFO": str(fifo), "DUMP": "head -c 4M /dev/zero; kill -9 $$"}
-    variables["DUMP_TO_FIFO"] = (
-        'exec 3> "$FIFO"; dd if=/dev/zero of="$FIFO" bs=4M count=1; kill -9 $$'
-    )
-    argv = ["sh", "-c", script, "sh", BINARY, "put", "-", f"/data/{prefix}"]
-    environment = cluster.environment | variables
-    result = subprocess.run(argv, env=environment, capture_output=True, timeout=TIMEOUT_S)
-    check_refusal(cluster, prefix, result)
-
-
-@pytest.mark.skipif(KERNEL_VERSION < (6, 15), reason="the kernel keeps no status for a pidfd")
-def test_put_refuses_the_output_of_a_killed_producer_that_logs_into_a_pipe(cluster, prefix):
-    # The logger inherits the producer's standard output.
-    script = 'sh -c "head -c 4M /dev/zero; kill -9 \\$\\$" 2> >(cat) | "$@"'
-    argv = ["bash", "-c", script, "bash", BINARY, "put", "-", f"/data/{prefix}"]
-    result = subprocess.run(argv, env=cluster.environment, capture_output=True, timeout=TIMEOUT_S)
-    check_refusal(cluster, prefix, result)
-
-
-@pytest.mark.parametrize(
-    "is_prepared",
-    [
-        False,
-        pytest.param(
-            True, marks=pytest.mark.xfail(strict=True, reason="it can be a shared directory")
-        ),
-    ],
-)
-def test_repeated_get_follows_the_permissions_of_its_root(cluster, prefix, tmp_path, is_prepared):
+def test_repeated_get_follows_the_permissions_of_its_root(cluster, prefix, tmp_path):
     source, backup = tmp_path / "source", tmp_path / "backup"
     (source / "inner").mkdir(parents=True)
     open_mode = source.stat().st_mode & 0o755
-    if is_prepared:
-        backup.mkdir()
     for mode in open_mode, 0o700:
         source.chmod(mode)
         cluster.run("put", "-r", source, f"/data/{prefix}")
@@ -286,24 +165,57 @@ def test_repeated_get_follows_the_permissions_of_its_root(cluster, prefix, tmp_p
     assert backup.stat().st_mode & 0o777 == open_mode
 
 
+def test_restore_from_a_more_open_root_keeps_the_source_private(cluster, prefix, tmp_path):
+    source, backup, remote = tmp_path / "source", tmp_path / "backup", f"/data/{prefix}"
+    for path, mode in (source, 0o700), (backup, 0o755):
+        path.mkdir()
+        path.chmod(mode)
+    cluster.run("put", "-r", source, remote)
+    warning = cluster.run("get", "-r", remote, backup).stderr.decode()
+    cluster.run("put", "-r", backup, remote)
+    assert cluster.get_entry(remote)["mode"] == "0700"
+    assert f"{backup} keeps its mode 0755, which is more open than 0700 of {remote}" in warning
+    assert cluster.run("get", "-r", remote, tmp_path / "new").stderr == b""
+
+
+def test_put_gives_a_new_root_its_mode_and_an_existing_one_no_permission(cluster, prefix, tmp_path):
+    for mode, expected in (0o775, "0775"), (0o757, "0755"), (0o777, "0755"):
+        tmp_path.chmod(mode)
+        cluster.run("put", "-r", tmp_path, f"/data/{prefix}")
+        assert cluster.get_entry(f"/data/{prefix}")["mode"] == expected
+
+
+@pytest.mark.parametrize("origin", ["edit", "parts"])
+def test_repeated_get_skips_a_file_without_a_hash_until_it_differs(
+    s3, cluster, directory, prefix, tmp_path, origin
+):
+    content = os.urandom(5 << 20)
+    if origin == "edit":
+        directory.write_remote("file", content)
+        with open(directory / "file", "ab") as file:
+            file.write(b"end")
+    else:
+        s3.complete_multipart_upload(**upload_parts(s3, f"{prefix}/file", [content, b"end"]))
+    assert cluster.get_entry(f"/data/{prefix}/file")["blake3"] is None
+
+    def count_downloads() -> int:
+        result = cluster.run("get", "-r", "--json", f"/data/{prefix}", tmp_path)
+        assert (tmp_path / "file").read_bytes() == content + b"end"
+        return json.loads(result.stdout)["written_count"]
+
+    assert [count_downloads(), count_downloads()] == [1, 0]
+    for offset in 0, len(content) - 1, len(content):
+        with open(tmp_path / "file", "r+b") as file:
+            os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 1]), offset)
+        assert count_downloads() == 1
+
+
 def test_repeated_get_keeps_a_root_closed_that_its_owner_has_closed(cluster, prefix, tmp_path):
     cluster.run("mkdir", f"/data/{prefix}")
     cluster.run("get", "-r", f"/data/{prefix}", backup := tmp_path / "backup")
     backup.chmod(0o700)
     cluster.run("get", "-r", f"/data/{prefix}", backup)
     assert backup.stat().st_mode & 0o777 == 0o700
-
-
-@pytest.mark.xfail(strict=True, reason="its owner may have closed it")
-def test_repeated_get_opens_its_root_with_the_source(cluster, prefix, tmp_path):
-    source, backup = tmp_path / "source", tmp_path / "backup"
-    source.mkdir()
-    open_mode = source.stat().st_mode & 0o755
-    for mode in 0o700, open_mode:
-        source.chmod(mode)
-        cluster.run("put", "-r", source, f"/data/{prefix}")
-        cluster.run("get", "-r", f"/data/{prefix}", backup)
-    assert backup.stat().st_mode & 0o777 == open_mode
 
 
 def test_get_updates_a_read_only_directory_of_a_backup(cluster, prefix, tmp_path):
@@ -330,33 +242,3 @@ def test_server_runs_without_a_standard_output(cluster, command):
             assert send_request("GET", url)[0] == (403 if command == "s3" else 200)
         finally:
             server.kill()
-
-
-def read_descriptor_details(process_id):
-    argv = ["sh", "-c", f"cat /proc/{process_id}/fdinfo/*"]
-    return subprocess.run(argv, capture_output=True, text=True).stdout
-
-
-@pytest.mark.parametrize(("is_log", "expected_code"), [(False, 1), (True, 0)])
-def test_put_finds_a_producer_that_starts_after_it(cluster, prefix, is_log, expected_code):
-    argv = [BINARY, "put", "-", f"/data/{prefix}"]
-    with subprocess.Popen(argv, env=cluster.environment, stdin=subprocess.PIPE) as put:
-        # The runtime of `put` polls its input only after the first search.
-        pipe = f"ino:{os.fstat(put.stdin.fileno()).st_ino:x} "
-        wait_until(lambda: pipe in read_descriptor_details(put.pid), "the wait for the input")
-        argv = ["sh", "-c", "head -c 4M /dev/zero; kill -9 $$"]
-        with subprocess.Popen(argv, stdout=put.stdin, stderr=put.stdin if is_log else None):
-            put.stdin.close()
-            assert put.wait(TIMEOUT_S) == expected_code
-
-
-@pytest.mark.xfail(strict=True, reason="a killed child can also be a helper that wrote nothing")
-def test_put_refuses_the_output_of_a_shell_that_continues_after_a_killed_command(cluster, prefix):
-    argv = ["sh", "-c", "sh -c 'head -c 4M /dev/zero; kill -9 $$'; true"]
-    with subprocess.Popen(argv, stdout=subprocess.PIPE) as producer:
-        assert put_from_pipe(cluster, prefix, producer.stdout).returncode != 0
-
-
-def put_from_pipe(cluster, prefix, pipe):
-    argv, environment = [BINARY, "put", "-", f"/data/{prefix}"], cluster.environment
-    return subprocess.run(argv, env=environment, stdin=pipe, capture_output=True, timeout=TIMEOUT_S)

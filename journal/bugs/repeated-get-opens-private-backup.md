@@ -1,6 +1,6 @@
 # A repeated `get -r` opened a backup that its owner had closed
 
-- **Found by** a model that tested [the fix for a backup's root](backup-root-keeps-old-mode.md), which caused it.
+- **Found by** a model that tested the fix for a backup's root, which caused it.
 - **Symptom:** after `get -r /v backup; chmod 700 backup`, the next run set the root to 755, and every local user could read a private volume.
 - **Cause:** a volume is private through its grants, so its root has the mode 755. The fix applied that mode to a root that `get -r` had created.
 - **Fix:** a later run only removes permissions from the root.

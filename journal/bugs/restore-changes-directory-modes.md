@@ -10,4 +10,4 @@
   not have.
 - **Cost:** One `lstat` for each directory, and a walk of one that is to be opened.
 - **Test:** `repeated_get_follows_the_permissions_of_a_directory_but_exposes_no_local_file`.
-- **Later:** [The root kept its mode](backup-root-keeps-old-mode.md).
+- **Later:** The root kept its mode.

@@ -23,7 +23,7 @@ const OTHER_EXIT_CODE: i32 = 1;
 const USAGE_EXIT_CODE: i32 = 2;
 const DENIED_EXIT_CODE: i32 = 6;
 /// Shells report a process that a signal ended as this plus the signal's number.
-const SIGNAL_EXIT_CODE_BASE: i32 = 128;
+pub const SIGNAL_EXIT_CODE_BASE: i32 = 128;
 
 /// The arguments or the configuration are invalid.
 #[derive(Debug, thiserror::Error)]
@@ -43,6 +43,16 @@ impl UsageError {
 pub struct Interrupted {
     /// The number of the signal.
     pub signal_number: i32,
+}
+
+/// The child process of `put` did not start, or did not exit with code 0.
+#[derive(Debug, thiserror::Error)]
+#[error("{cause}; nothing was stored")]
+pub struct CommandFailure {
+    /// What happened to the child.
+    pub cause: String,
+    /// The exit code that a shell would report for it.
+    pub exit_code: i32,
 }
 
 /// Prints help, the version, or clap's message joined into one line, and exits.
@@ -88,6 +98,8 @@ fn get_exit_code(error: &anyhow::Error) -> i32 {
         error.exit_code().into()
     } else if let Some(Interrupted { signal_number }) = error.downcast_ref() {
         SIGNAL_EXIT_CODE_BASE + signal_number
+    } else if let Some(CommandFailure { exit_code, .. }) = error.downcast_ref() {
+        *exit_code
     } else if error.is::<UsageError>()
         || matches!(error.downcast_ref(), Some(PeerError::InvalidSetting(_)))
     {

@@ -6,7 +6,6 @@ mod context;
 mod exit;
 mod logging;
 mod output;
-mod pipe_producers;
 mod progress;
 mod remote_target;
 mod signals;

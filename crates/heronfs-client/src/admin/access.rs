@@ -28,6 +28,11 @@ impl Client {
     /// holders and sharing readers refuse the user's earlier capabilities within 60 s.
     pub async fn grant_access(&self, volume: &Name, user: &str, access: Access) -> Result<()> {
         validate_name(user)?;
+        if access != Access::None && self.list_revocations().await?.iter().any(|it| it == user) {
+            return Err(Error::InvalidArgument(format!(
+                "the name {user:?} is revoked permanently; create a credential with another name"
+            )));
+        }
         // An unchanged grant counts as reduced, so that a repeat completes a failed call.
         let may_reduce = match access {
             Access::None => true,

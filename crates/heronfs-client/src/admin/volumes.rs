@@ -32,6 +32,12 @@ impl Client {
         }
     }
 
+    /// Fails unless `volume` accepts writes from this client. It logs a request that changes nothing.
+    pub async fn check_writable(&self, volume: &Name) -> Result<()> {
+        let request = IndexRequest::Upload(UploadRequest::KeepAlive(Vec::new()));
+        self.call_index(volume, request).await.map(drop)
+    }
+
     /// Lists the volumes by name. A user sees only those that grant it access.
     pub fn list_volumes(&self) -> impl Stream<Item = Result<VolumeRecord>> + Send + Unpin + use<> {
         let client = self.clone();

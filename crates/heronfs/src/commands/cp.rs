@@ -5,9 +5,7 @@ use clap::Args;
 use futures::TryStreamExt;
 use futures::future::try_join;
 use heronfs_client::{Client, Error, OpenOptions, WriteOptions};
-use heronfs_proto::index::{
-    Attributes, Entry, EntryKind, IndexError, IndexRequest, ListedEntry, UploadRequest, VersionId,
-};
+use heronfs_proto::index::{Attributes, Entry, EntryKind, IndexError, ListedEntry, VersionId};
 use heronfs_proto::path::RemotePath;
 
 use crate::context::Context;
@@ -69,8 +67,7 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
             Ok((entry, _)) => return Ok(ItemOutcome::from_entry(&entry)),
             Err(error) => error,
         };
-        let empty_write = IndexRequest::Upload(UploadRequest::KeepAlive(Vec::new()));
-        let probe = try_join(client.stat(&from), client.call_index(&to.volume, empty_write));
+        let probe = try_join(client.stat(&from), client.check_writable(&to.volume));
         Err(isolate_unavailable_file(error, probe).await.context(format!("cannot copy {source}")))
     };
     let results = client.list(&from, true).err_into().map_ok(copy_descendant);

@@ -1,31 +1,35 @@
 //! `heronfs put`
 
-use std::ffi::OsStr;
+use std::ffi::{OsStr, OsString};
 use std::fs::File;
 use std::io::{self, Seek};
 use std::os::fd::AsFd;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use anyhow::{Context as _, bail, ensure};
 use clap::Args;
-use heronfs_client::{Client, Error, WriteOptions};
-use heronfs_proto::index::{Condition, IndexError, VersionId};
+use heronfs_client::{Client, Error, StoredContent, WriteOptions};
+use heronfs_proto::index::{Attributes, Condition, Entry, IndexError, VersionId};
 use heronfs_proto::path::RemotePath;
 
 use crate::context::Context;
 use crate::exit::UsageError;
-use crate::pipe_producers::PipeProducers;
 use crate::progress::TransferProgress;
 use crate::remote_target::RemoteTarget;
-use crate::transfer::upload_tree;
+use crate::transfer::{store_command_output, upload_tree};
 use crate::units::Size;
 
 #[derive(Args)]
+#[command(override_usage = "heronfs put [OPTIONS] <LOCAL> <REMOTE>
+       heronfs put [OPTIONS] <REMOTE> -- <COMMAND>...")]
 pub struct Arguments {
-    /// A local file or directory, or - for standard input
-    local: PathBuf,
+    /// A local file or directory, or - for standard input up to its end
+    local: Option<OsString>,
     /// The destination, as /VOLUME/path; a file keeps its name if this ends in /
-    remote: RemoteTarget,
+    remote: Option<OsString>,
+    /// Run this program, and store its standard output only if it exits with code 0
+    #[arg(last = true)]
+    command: Vec<OsString>,
     /// Store the directory LOCAL as REMOTE, skipping files that are already identical
     #[arg(short, long, short_alias = 'R')]
     recursive: bool,
@@ -41,82 +45,129 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
-    let Arguments { local, remote, recursive, .. } = &arguments;
+    let (local, remote) = match (&arguments.local, &arguments.remote, &arguments.command[..]) {
+        (Some(remote), None, [_, ..]) => return put_output(&arguments, remote, context).await,
+        // In `put -- LOCAL REMOTE`, the `--` only ends the options.
+        (Some(local), Some(remote), []) | (None, _, [local, remote]) => (Path::new(local), remote),
+        _ => bail!(UsageError("expected <LOCAL> <REMOTE>, or <REMOTE> -- <COMMAND>...".into())),
+    };
+    let remote = parse_remote(remote)?;
     if is_standard_input(local) || !local.is_dir() {
-        return put_file(arguments, context).await;
+        return put_file(&arguments, local, &remote, context).await;
     }
-    ensure!(*recursive, UsageError(format!("{} is a directory; use put -r", local.display())));
+    ensure!(
+        arguments.recursive,
+        UsageError(format!("{} is a directory; use put -r", local.display()))
+    );
     upload_tree(&context.connect().await?, local, &remote.path).await?.report(context)
+}
+
+fn parse_remote(text: &OsStr) -> Result<RemoteTarget, UsageError> {
+    let build_error =
+        |cause| UsageError(format!("invalid value '{}' for <REMOTE>: {cause}", text.display()));
+    let text = text.to_str().ok_or_else(|| build_error("it is not UTF-8".to_owned()))?;
+    text.parse().map_err(|error| build_error(format!("{error}")))
 }
 
 fn is_standard_input(local: &Path) -> bool {
     local.as_os_str() == "-"
 }
 
-/// Fails before the upload if `remote` does not have the `expected` version, or none. At feature
-/// level 1, an upload can discard retained versions although its commit is refused.
-async fn check_condition(
-    client: &Client,
-    remote: &RemotePath,
-    expected: Option<VersionId>,
-) -> Result<(), Error> {
-    let actual = match client.stat(remote).await {
-        Err(Error::Index(IndexError::NotFound(_))) => None,
-        result => Some(result?.version),
-    };
-    let path = remote.to_string();
-    match expected {
-        _ if actual == expected => Ok(()),
-        None => Err(IndexError::AlreadyExists(path).into()),
-        Some(expected) => Err(IndexError::VersionMismatch { path, expected, actual }.into()),
+impl Arguments {
+    fn get_condition(&self) -> Condition {
+        match self.if_version {
+            _ if self.if_absent => Condition::Absent,
+            version => version.map_or(Condition::Always, Condition::Version),
+        }
     }
 }
 
-async fn put_file(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
-    let Arguments { local, remote, if_version, if_absent, size, .. } = arguments;
-    let (file, name) = if is_standard_input(&local) {
-        (io::stdin().as_fd().try_clone_to_owned().map(File::from), None)
-    } else {
-        (File::open(&local), local.file_name().and_then(OsStr::to_str))
+/// Fails before the upload if the commit at `remote` would be refused for its current entry.
+async fn check_destination(
+    client: &Client,
+    remote: &RemotePath,
+    condition: Condition,
+) -> Result<(), Error> {
+    let current = match client.stat(remote).await {
+        Err(Error::Index(IndexError::NotFound(_))) => None,
+        result => Some(result?),
     };
-    let file = file.with_context(|| format!("cannot open {}", local.display()))?;
-    // The expected size is the better proof. A producer can end while the client connects.
-    let mut producers = size.is_none().then(|| PipeProducers::from_input(&file)).flatten();
-    let client = &context.connect().await?;
-    let remote = remote.resolve(name)?;
-    let metadata = Some(file.metadata()?).filter(|metadata| metadata.is_file());
-    let position = (&file).stream_position().unwrap_or(0);
-    let remaining_bytes = metadata.as_ref().map(|file| file.len().saturating_sub(position));
-    let expected_bytes = size.map(|size| size.0).or(remaining_bytes);
+    let (path, actual) = (remote.to_string(), current.as_ref().map(|entry| entry.version));
+    Err(Error::from(match condition {
+        Condition::Absent if actual.is_some() => IndexError::AlreadyExists(path),
+        Condition::Version(expected) if actual != Some(expected) => {
+            IndexError::VersionMismatch { path, expected, actual }
+        }
+        _ if current.is_some_and(|entry| entry.is_directory()) => IndexError::IsADirectory(path),
+        _ => return Ok(()),
+    }))
+}
 
-    if if_absent || if_version.is_some() {
-        check_condition(client, &remote, if_version).await?;
-    }
-
-    if let Some(producers) = &mut producers {
-        producers.wait_for_output(&file).await?;
-    }
-    let progress = TransferProgress::start(client, expected_bytes);
-    let upload = client.start_upload(&remote.volume, expected_bytes.unwrap_or(0));
-    let content = upload.finish_with_file(file).await?;
-    if let Some(signal) = producers.and_then(|producers| producers.find_crash_signal()) {
-        bail!("signal {signal} has killed the process that wrote the input; nothing was stored");
-    }
-    if let Some(Size(size)) = size {
+async fn commit_content(
+    arguments: &Arguments,
+    client: &Client,
+    remote: &RemotePath,
+    content: StoredContent,
+    attributes: Attributes,
+) -> anyhow::Result<Entry> {
+    if let Some(Size(size)) = arguments.size {
         let length = content.length();
         ensure!(
             length == size,
             "the input has {length} bytes, expected {size}; nothing was stored"
         );
     }
-    let condition = if if_absent {
-        Condition::Absent
-    } else {
-        if_version.map_or(Condition::Always, Condition::Version)
-    };
-    let attributes = name.map(|_| content.file_attributes.clone()).unwrap_or_default();
+    let condition = arguments.get_condition();
     let options = WriteOptions { condition, attributes, ..WriteOptions::default() };
-    let entry = client.commit(&remote, content, options).await?;
+    Ok(client.commit(remote, content, options).await?)
+}
+
+async fn put_file(
+    arguments: &Arguments,
+    local: &Path,
+    remote: &RemoteTarget,
+    context: &Context,
+) -> anyhow::Result<()> {
+    let (file, name) = if is_standard_input(local) {
+        (io::stdin().as_fd().try_clone_to_owned().map(File::from), None)
+    } else {
+        (File::open(local), local.file_name().and_then(OsStr::to_str))
+    };
+    let file = file.with_context(|| format!("cannot open {}", local.display()))?;
+    let client = &context.connect().await?;
+    let remote = remote.resolve(name)?;
+    let metadata = Some(file.metadata()?).filter(|metadata| metadata.is_file());
+    let position = (&file).stream_position().unwrap_or(0);
+    let remaining_bytes = metadata.as_ref().map(|file| file.len().saturating_sub(position));
+    let expected_bytes = arguments.size.map(|size| size.0).or(remaining_bytes);
+    if arguments.get_condition() != Condition::Always {
+        check_destination(client, &remote, arguments.get_condition()).await?;
+    }
+    let progress = TransferProgress::start(client, expected_bytes);
+    let upload = client.start_upload(&remote.volume, expected_bytes.unwrap_or(0));
+    let content = upload.finish_with_file(file).await?;
+    let attributes = name.map(|_| content.file_attributes.clone()).unwrap_or_default();
+    let entry = commit_content(arguments, client, &remote, content, attributes).await?;
     drop(progress);
     context.print_entry(&remote, &entry)
+}
+
+/// Shows no progress bar, because the standard error belongs to the command.
+async fn put_output(
+    arguments: &Arguments,
+    remote: &OsStr,
+    context: &Context,
+) -> anyhow::Result<()> {
+    let remote = parse_remote(remote)?.resolve(None)?;
+    ensure!(!arguments.recursive, UsageError("-r cannot be used with a command".into()));
+    let client = &context.connect().await?;
+    // The command may run for hours, and may not be repeatable.
+    client.check_writable(&remote.volume).await?;
+    check_destination(client, &remote, arguments.get_condition()).await?;
+    let store = async |output| {
+        let upload = client.start_upload(&remote.volume, arguments.size.map_or(0, |size| size.0));
+        let content = upload.finish_with_file(output).await?;
+        commit_content(arguments, client, &remote, content, Attributes::default()).await
+    };
+    context.print_entry(&remote, &store_command_output(&arguments.command, store).await?)
 }

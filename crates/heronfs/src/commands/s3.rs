@@ -48,7 +48,7 @@ struct KeyFile {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields, rename_all = "kebab-case")]
 struct KeyPair {
-    #[serde(deserialize_with = "deserialize_key")]
+    #[serde(deserialize_with = "deserialize_access_key")]
     access_key: String,
     #[serde(deserialize_with = "deserialize_key")]
     secret_key: String,
@@ -59,6 +59,22 @@ struct KeyPair {
 fn deserialize_key<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {
     let key = String::deserialize(deserializer).ok().filter(|key| !key.is_empty());
     key.ok_or_else(|| de::Error::custom("expected a string that is not empty"))
+}
+
+/// The `Authorization` header is ASCII. `/` ends the key in it, and a space or `,` ends a field.
+fn validate_access_key(key: &str) -> Result<(), String> {
+    match key.chars().find(|character| !character.is_ascii_graphic() || "/,".contains(*character)) {
+        None => Ok(()),
+        Some(character) => Err(format!(
+            "the access key contains {character:?}, expected printable ASCII without space, / or ,"
+        )),
+    }
+}
+
+fn deserialize_access_key<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {
+    let key = deserialize_key(deserializer)?;
+    validate_access_key(&key).map_err(de::Error::custom)?;
+    Ok(key)
 }
 
 fn load_key_file(path: &Path) -> Result<Vec<KeyPair>, UsageError> {
@@ -79,8 +95,11 @@ fn read_key_variables(context: &Context) -> Result<KeyPair, UsageError> {
         let value = env::var(name).ok().filter(|value| !value.is_empty());
         value.ok_or_else(|| UsageError(format!("{name} is not set, and --keys is not given")))
     };
+    let access_key = read_variable(ACCESS_KEY_VARIABLE)?;
+    validate_access_key(&access_key)
+        .map_err(|cause| UsageError(format!("{ACCESS_KEY_VARIABLE}: {cause}")))?;
     Ok(KeyPair {
-        access_key: read_variable(ACCESS_KEY_VARIABLE)?,
+        access_key,
         secret_key: read_variable(SECRET_KEY_VARIABLE)?,
         credential: context.get_credential_path()?.to_owned(),
     })

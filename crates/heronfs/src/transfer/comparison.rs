@@ -10,7 +10,11 @@ use heronfs_proto::hash_tree::{hash_blocks, merge_hashes};
 use heronfs_proto::index::{BlobExtent, Entry, Layout, Query, Reply};
 use heronfs_proto::path::RemotePath;
 use heronfs_proto::{CHUNKS_PER_SEGMENT, Hash};
+use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
+
+/// A caller of [`compare_chunks`] holds one of these, because a comparison buffers a chunk.
+pub static COMPARISON_PERMITS: Semaphore = Semaphore::const_new(8);
 
 /// Returns whether `file` has the content of `entry` at `path`. It reads only those stored chunks
 /// that an edit has left partly in use, so it also recognizes an object that has no copy left.

@@ -20,10 +20,12 @@ use rustix::fs::{Mode, XattrFlags, fgetxattr, fsetxattr};
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
+use super::comparison::{COMPARISON_PERMITS, compare_chunks};
 use super::{
     ItemOutcome, LocalDirectory, TransferSummary, follow_replacements, get_parent,
     has_identical_content, isolate_unavailable_file,
 };
+use crate::output::{escape_text, print_message};
 use crate::progress::TransferProgress;
 
 const MAX_CONCURRENT_FILES: usize = 128;
@@ -192,6 +194,14 @@ pub async fn download_tree(
         // The download of a parent has left this directory read-only. If this fails, so do the files.
         let _ = make_writable(download.root.as_file());
     }
+    let root_mode = download.root.as_file().metadata()?.mode() & PERMISSION_BITS;
+    if root_mode & 0o077 & !root_entry.mode != 0 {
+        print_message(escape_text(&format!(
+            "warning: {} keeps its mode {root_mode:04o}, which is more open than {:04o} of {remote}",
+            local.display(),
+            root_entry.mode
+        )));
+    }
     // A directory is listed before its entries.
     let listing = client.list(remote, true).err_into().and_then(async |listed| {
         if let Some(relative_path) = listed.path.strip_prefix(&remote.path) {
@@ -252,28 +262,14 @@ impl TreeDownload<'_> {
         }
         let local = self.local.join(relative_path);
         let (parent, name) = relative_path.rsplit_once('/').unwrap_or(("", relative_path));
-        let (root, parent, name, expected) =
-            (self.root.clone(), parent.to_owned(), name.to_owned(), entry.clone());
-        let umask = self.umask;
-        let open_parent_unless_identical = move || {
-            let directory = root.open_descendant(&parent)?;
-            if let EntryKind::Symlink { target } = &expected.kind {
-                return Ok((!directory.has_symlink(&name, target)).then_some(directory));
-            }
-            match directory.open_file(name.as_ref()) {
-                // Only the owner can change attributes, so the file of another is replaced.
-                Ok(file) if has_identical_content(&file, &expected)? => {
-                    Ok(update_attributes(&file, &expected, umask).is_err().then_some(directory))
-                }
-                _ => Ok(Some(directory)),
-            }
-        };
-        let Some(directory) = write_locally(&local, open_parent_unless_identical).await? else {
+        let (root, parent, name) = (self.root.clone(), parent.to_owned(), name.to_owned());
+        let directory = write_locally(&local, move || root.open_descendant(&parent)).await?;
+        let (client, remote) = (self.client, self.remote.with_path(path));
+        if self.reuse_local_entry(&remote, &entry, &directory, name, &local).await? {
             return Ok(ItemOutcome::Skipped);
-        };
+        }
         self.progress.add_total_bytes(entry.size);
         let _permit = self.window.acquire_many(entry.size.min(WINDOW_BYTES / 2) as u32).await?;
-        let (client, remote) = (self.client, self.remote.with_path(path));
         let download = async |entry: &Entry| {
             download_file(client, &remote, entry, directory.clone(), &local).await
         };
@@ -281,6 +277,43 @@ impl TreeDownload<'_> {
             Ok((entry, ())) => Ok(ItemOutcome::from_entry(&entry)),
             Err(error) => Err(isolate_unavailable_file(error, client.stat(self.remote)).await),
         }
+    }
+
+    /// Returns whether `name` in `directory`, whose path is `local`, has the content of `entry` and
+    /// now also its attributes. Only the owner can change those, so the file of another is replaced.
+    async fn reuse_local_entry(
+        &self,
+        remote: &RemotePath,
+        entry: &Entry,
+        directory: &LocalDirectory,
+        name: String,
+        local: &Path,
+    ) -> anyhow::Result<bool> {
+        let (directory, expected, umask) = (directory.clone(), entry.clone(), self.umask);
+        if let EntryKind::Symlink { target } = entry.kind.clone() {
+            return write_locally(local, move || Ok(directory.has_symlink(&name, &target))).await;
+        }
+        let open_candidate = move || {
+            let Ok(file) = directory.open_file(name.as_ref()) else { return Ok(None) };
+            let metadata = file.metadata()?;
+            let is_candidate = match expected.blake3 {
+                Some(_) => has_identical_content(&file, &expected)?,
+                None => metadata.is_file() && metadata.len() == expected.size,
+            };
+            Ok(is_candidate.then_some((file, expected)))
+        };
+        let Some((file, expected)) = write_locally(local, open_candidate).await? else {
+            return Ok(false);
+        };
+        if entry.blake3.is_none() {
+            let _permit = COMPARISON_PERMITS.acquire().await;
+            // After an error the file is downloaded, which reports any that persists.
+            let result = compare_chunks(self.client, remote, entry, file.try_clone()?).await;
+            if !result.unwrap_or(false) {
+                return Ok(false);
+            }
+        }
+        write_locally(local, move || Ok(update_attributes(&file, &expected, umask).is_ok())).await
     }
 
     /// If `entry` is a directory that excludes other users, creates it with those permissions

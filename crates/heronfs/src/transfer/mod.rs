@@ -1,5 +1,6 @@
 //! Transfers between local files and remote ones, for `put` and `get`.
 
+mod command_output;
 mod comparison;
 mod destination;
 mod download;
@@ -11,6 +12,7 @@ mod upload;
 use std::fs::File;
 use std::io;
 
+pub use command_output::store_command_output;
 pub use destination::{Destination, get_parent};
 pub use download::{copy_content, download_file, download_tree, write_blocks};
 use heronfs_client::hash_file;

@@ -13,19 +13,19 @@ use futures::channel::mpsc::{self, Receiver, Sender};
 use futures::executor::block_on;
 use futures::{SinkExt, Stream, StreamExt, TryStreamExt, stream};
 use heronfs_client::{
-    Client, PutItem, PutSource, TreePath, WriteOptions, hash_file, read_attributes,
+    Client, Error, PERMISSION_BITS, PutItem, PutSource, TreePath, WriteOptions, hash_file,
+    read_attributes,
 };
 use heronfs_net::ControlPool;
 use heronfs_proto::Hash;
 use heronfs_proto::index::{
-    Attributes, Condition, Entry, EntryKind, MAX_REQUEST_BYTES, Mutation, VersionId,
+    Attributes, Condition, Entry, EntryKind, IndexError, MAX_REQUEST_BYTES, Mutation, VersionId,
 };
 use heronfs_proto::path::{MAX_PATH_BYTES, RemotePath, VolumePath};
-use rustix::fs::{Dir, Mode, OFlags, open, readlinkat};
-use tokio::sync::Semaphore;
+use rustix::fs::{Dir, Mode, OFlags, fstat, open, readlinkat};
 use tokio::task::spawn_blocking;
 
-use super::comparison::compare_chunks;
+use super::comparison::{COMPARISON_PERMITS, compare_chunks};
 use super::{ItemOutcome, TransferSummary, has_identical_content};
 use crate::progress::TransferProgress;
 
@@ -37,8 +37,6 @@ const ATTRIBUTE_BATCH_LENGTH: usize = MAX_REQUEST_BYTES / (2 * MAX_PATH_BYTES);
 const MAX_CONFIRMATIONS: usize = 256;
 /// A confirmation calls the 6 holders of a segment, and shares the limit with the uploads.
 const CONNECTIONS_PER_CONFIRMATION: usize = 12;
-/// The comparison of a file without a whole-file hash buffers a chunk.
-static COMPARISON_PERMITS: Semaphore = Semaphore::const_new(8);
 
 /// Stores the directory `local` as `remote`. Links are stored as links, and nothing is removed.
 pub async fn upload_tree(
@@ -46,12 +44,12 @@ pub async fn upload_tree(
     local: &Path,
     remote: &RemotePath,
 ) -> anyhow::Result<TransferSummary> {
-    let root = client.create_directory(remote, WriteOptions::default()).await?;
-    let listing = client.list(remote, true).map_ok(|listed| (listed.path, listed.entry));
-    let mut stored_entries: HashMap<_, _> = listing.try_collect().await?;
-    stored_entries.insert(remote.path.clone(), root);
     let root = open(local, OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())
         .with_context(|| format!("cannot open {}", local.display()))?;
+    let root_entry = create_root(client, remote, fstat(&root)?.st_mode).await?;
+    let listing = client.list(remote, true).map_ok(|listed| (listed.path, listed.entry));
+    let mut stored_entries: HashMap<_, _> = listing.try_collect().await?;
+    stored_entries.insert(remote.path.clone(), root_entry);
     let planner = Planner {
         local: local.to_owned(),
         remote: remote.clone(),
@@ -95,6 +93,22 @@ pub async fn upload_tree(
         client.mutate_batch(&remote.volume, batch.to_vec()).await?;
     }
     Ok(summary)
+}
+
+/// Creates the directory `remote` with the permissions of `local_mode`. An existing one only loses
+/// permissions, because the root of a backup can be more open than the directory that it copies.
+async fn create_root(
+    client: &Client,
+    remote: &RemotePath,
+    local_mode: u32,
+) -> Result<Entry, Error> {
+    let mode = match client.stat(remote).await {
+        Ok(root) => Some(root.mode & (local_mode | !PERMISSION_BITS)).filter(|&it| it != root.mode),
+        Err(Error::Index(IndexError::NotFound(_))) => Some(local_mode & PERMISSION_BITS),
+        Err(error) => return Err(error),
+    };
+    let attributes = Attributes { mode, ..Attributes::default() };
+    client.create_directory(remote, WriteOptions { attributes, ..WriteOptions::default() }).await
 }
 
 /// Yields an outcome for each of `files` whose stored version is identical, and sends the others to
@@ -257,6 +271,8 @@ impl Planner {
         let mut attributes = read_attributes(&metadata);
         let (source, bytes) = if metadata.is_dir() {
             self.push_children(local)?;
+            // `create_root` has set the mode of the root.
+            attributes.mode.take_if(|_| path == self.remote);
             let version = stored.filter(Entry::is_directory).map(|entry| entry.version);
             self.queue_update(&path, version, &attributes);
             if version.is_some() {

@@ -136,6 +136,18 @@ fn user_without_a_grant_cannot_tell_a_volume_from_a_missing_one() {
 }
 
 #[test]
+fn revoked_name_can_lose_its_grant_but_gets_no_new_one() {
+    let cluster = TestCluster::start(3);
+    create_user(&cluster, "analyst", "read");
+    cluster.run(&["credential", "revoke", "analyst"]).expect_success();
+    for access in ["read", "write"] {
+        let arguments = ["volume", "grant", "data", "analyst", "--access", access];
+        cluster.run(&arguments).expect_failure(2, "is revoked");
+    }
+    grant_access(&cluster, "analyst", "none");
+}
+
+#[test]
 fn revocation_ends_a_running_read() {
     let cluster = TestCluster::start(6);
     // Larger than the read-ahead, so the read needs the holders after the revocation.

@@ -67,6 +67,21 @@ fn error_in_an_s3_key_file_names_the_key_and_the_line_but_not_the_secret() {
 }
 
 #[test]
+fn access_key_that_no_request_can_name_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    for key in ["analyst\u{e9}", "lab/analyst", "an analyst", "a,b"] {
+        let text = format!("[[key]]\naccess-key = '{key}'\nsecret-key = 's'\ncredential = 'c'\n");
+        fs::write(directory.path().join("keys.toml"), text).unwrap();
+        for options in [&[][..], &["--keys=keys.toml"]] {
+            let mut command = build_bare_command(&["s3", "--listen=127.0.0.1:0"]);
+            command.args(options).current_dir(&directory);
+            command.env("HERONFS_S3_ACCESS_KEY", key).env("HERONFS_S3_SECRET_KEY", "s");
+            run_command(&mut command, &[]).expect_failure(2, "expected printable ASCII");
+        }
+    }
+}
+
+#[test]
 fn endless_file_is_refused() {
     let mut command = build_bare_command(&["ls", "/data", "--config", "/dev/zero"]);
     run_command(&mut command, &[]).expect_failure(2, "longer than 4194304 bytes");

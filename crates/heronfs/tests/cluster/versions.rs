@@ -33,6 +33,24 @@ fn replaced_version_can_be_read_and_restored() {
 }
 
 #[test]
+fn recursive_listing_has_the_current_version_of_each_path_before_its_retained_ones() {
+    let cluster = TestCluster::start(3);
+    for name in ["a/b", "a/b", "a.txt", "removed", "z", "z", "z"] {
+        cluster.put(&format!("/data/run/{name}"), b"");
+    }
+    cluster.run(&["rm", "/data/run/removed"]).expect_success();
+    let records = cluster.run(&["versions", "-r", "--json", "/data/run"]).expect_json_lines();
+    let rows =
+        records.iter().map(|it| (&it["path"].as_str().unwrap()[10..], it["current"] == true));
+    let expected = [("a.txt", true), ("a/b", true), ("a/b", false), ("removed", false)];
+    assert_eq!(
+        Vec::from_iter(rows),
+        [&expected[..], &[("z", true), ("z", false), ("z", false)]].concat()
+    );
+    cluster.run(&["versions", "-r", "/data/missing"]).expect_failure(3, "not found");
+}
+
+#[test]
 fn undelete_restores_last_versions_and_keeps_newer_files() {
     let cluster = TestCluster::start(3);
     for (path, content) in
