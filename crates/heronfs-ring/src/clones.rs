@@ -2,15 +2,19 @@
 //!
 //! Incarnations are random, so neither is known to be the later one. A neighbor adopts whichever
 //! sent the last message and later probes the other. A restart ends that; a clone continues it.
+//!
+//! Alternation alone proves nothing, because the messages of a process that has exited can arrive
+//! after any delay. So once a replaced incarnation returns, the neighbor draws a random key and
+//! challenges each incarnation with a search for it. Both started before the key was drawn, so if
+//! both answer, they ran at the same time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use heronfs_proto::ring::PeerInfo;
-use heronfs_proto::{BootTime, Contact, Incarnation, PeerId};
+use heronfs_proto::{BootTime, Contact, Incarnation, PeerId, RingKey};
+use rand::{Rng, RngExt};
 
-/// Two incarnations that replace each other this many times are both live.
-const CLONE_ALTERNATION_COUNT: u32 = 4;
 /// A replaced incarnation is ignored for this long, because the messages of a process that has
 /// exited can still be queued between those of its successor.
 const MIN_ALTERNATION_INTERVAL: Duration = Duration::from_millis(500);
@@ -18,8 +22,8 @@ const MIN_ALTERNATION_INTERVAL: Duration = Duration::from_millis(500);
 /// The treatment of a message whose incarnation differs from the one in the view.
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Resolution {
-    /// Adopt the sender.
-    Replace,
+    /// Adopt the sender, and send it a search for `challenge_key`.
+    Replace { challenge_key: Option<RingKey> },
     /// The sender has just been replaced. A probe will show whether it is live.
     Defer,
     /// Both are live. Every neighbor keeps the lower incarnation.
@@ -35,7 +39,11 @@ struct Conflict {
     /// Its contact, until it has been probed.
     unprobed_contact: Option<Contact>,
     alternated_at: BootTime,
-    alternation_count: u32,
+    /// Drawn when the replaced incarnation first returns.
+    challenge_key: Option<RingKey>,
+    /// The incarnations that have answered the challenge.
+    live_incarnations: BTreeSet<Incarnation>,
+    is_clone: bool,
 }
 
 /// At most one conflict for each neighbor.
@@ -50,36 +58,48 @@ impl CloneDetector {
         now: BootTime,
         current: &PeerInfo,
         sender: &PeerInfo,
+        random: &mut impl Rng,
     ) -> Resolution {
+        let unprobed_contact = Some(current.contact).filter(|&contact| contact != sender.contact);
         let previous = self.conflicts.get_mut(&sender.peer_id());
-        let alternation_count =
-            match previous.filter(|conflict| conflict.other == sender.incarnation) {
-                None => 1,
-                Some(conflict) if conflict.alternation_count == CLONE_ALTERNATION_COUNT => {
-                    return Resolution::Ignore;
-                }
-                Some(conflict) if now - conflict.alternated_at < MIN_ALTERNATION_INTERVAL => {
-                    conflict.unprobed_contact = Some(sender.contact);
-                    return Resolution::Defer;
-                }
-                Some(conflict) => conflict.alternation_count + 1,
+        let Some(conflict) = previous.filter(|it| it.other == sender.incarnation) else {
+            let conflict = Conflict {
+                other: current.incarnation,
+                unprobed_contact,
+                alternated_at: now,
+                challenge_key: None,
+                live_incarnations: BTreeSet::new(),
+                is_clone: false,
             };
-        let mut conflict = Conflict {
-            other: current.incarnation,
-            unprobed_contact: None,
-            alternated_at: now,
-            alternation_count,
+            self.conflicts.insert(sender.peer_id(), conflict);
+            return Resolution::Replace { challenge_key: None };
         };
-        let resolution = if alternation_count == CLONE_ALTERNATION_COUNT {
+        if conflict.is_clone {
+            return Resolution::Ignore;
+        }
+        if conflict.live_incarnations == BTreeSet::from([current.incarnation, sender.incarnation]) {
             conflict.other = sender.incarnation.max(current.incarnation);
-            Resolution::NewClone { is_sender_counted: sender.incarnation < current.incarnation }
-        } else {
-            conflict.unprobed_contact =
-                Some(current.contact).filter(|&contact| contact != sender.contact);
-            Resolution::Replace
-        };
-        self.conflicts.insert(sender.peer_id(), conflict);
-        resolution
+            (conflict.unprobed_contact, conflict.is_clone) = (None, true);
+            let is_sender_counted = sender.incarnation < current.incarnation;
+            return Resolution::NewClone { is_sender_counted };
+        }
+        if now - conflict.alternated_at < MIN_ALTERNATION_INTERVAL {
+            conflict.unprobed_contact = Some(sender.contact);
+            return Resolution::Defer;
+        }
+        conflict.other = current.incarnation;
+        (conflict.unprobed_contact, conflict.alternated_at) = (unprobed_contact, now);
+        conflict.challenge_key.get_or_insert_with(|| RingKey(random.random()));
+        Resolution::Replace { challenge_key: conflict.challenge_key }
+    }
+
+    /// Records that `sender` has answered a search for `key`, which may be a challenge.
+    pub fn record_answer(&mut self, sender: &PeerInfo, key: RingKey) {
+        if let Some(conflict) = self.conflicts.get_mut(&sender.peer_id())
+            && conflict.challenge_key == Some(key)
+        {
+            conflict.live_incarnations.insert(sender.incarnation);
+        }
     }
 
     /// Returns the replaced processes to probe now.

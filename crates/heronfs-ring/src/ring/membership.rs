@@ -62,8 +62,11 @@ impl Ring {
         current: &Arc<PeerInfo>,
         sender: &Arc<PeerInfo>,
     ) -> Result<(), Contact> {
-        match self.clones.resolve_conflict(now, current, sender) {
-            Resolution::Replace => {}
+        match self.clones.resolve_conflict(now, current, sender, &mut self.random) {
+            Resolution::Replace { challenge_key: None } => {}
+            Resolution::Replace { challenge_key: Some(key) } => {
+                self.send(sender.contact, RingBody::FindPeers { key })
+            }
             Resolution::Defer => return Err(sender.contact),
             Resolution::NewClone { is_sender_counted } => {
                 let (counted, ignored) = match is_sender_counted {

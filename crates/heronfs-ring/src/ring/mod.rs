@@ -131,6 +131,9 @@ impl Ring {
             }
             return;
         }
+        if let RingBody::Peers { key, .. } = body {
+            self.clones.record_answer(&sender, key);
+        }
         if let Err(counted) = self.record_sender(now, &sender) {
             let is_request = matches!(
                 body,

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use heronfs_ring::{DownReason, RingEvent};
+use heronfs_proto::ring::RingBody;
+use heronfs_ring::{DownReason, RingEvent, RingMessage};
 
 use crate::cluster::{Cluster, get_address};
 
@@ -89,6 +90,26 @@ fn two_peers_swap_addresses_without_a_clone_report() {
     [4, 5].into_iter().for_each(|index| cluster.start_peer(index));
     cluster.wait_for_convergence(Duration::from_secs(3));
     assert!(!cluster.list_events().any(|event| matches!(event, RingEvent::CloneDetected { .. })));
+}
+
+#[test]
+fn delayed_messages_of_an_exited_process_are_no_clone() {
+    let mut cluster = Cluster::start_converged(8, 10);
+    let sender = cluster.get_view(4).local().clone();
+    cluster.start_peer(4);
+    let key = sender.peer_id().ring_key();
+    let bodies = [RingBody::Ack, RingBody::Peers { key, contacts: Vec::new() }];
+    for body in bodies.into_iter().cycle().take(10) {
+        cluster.advance_time(Duration::from_secs(2));
+        let message = RingMessage { sender: sender.clone(), body };
+        for index in (0..10).filter(|&index| index != 4) {
+            cluster.update_ring(index, |ring, now| {
+                ring.handle_message(now, sender.peer_id(), message.clone())
+            });
+        }
+    }
+    assert!(!cluster.list_events().any(|event| matches!(event, RingEvent::CloneDetected { .. })));
+    cluster.wait_for_convergence(Duration::from_secs(3));
 }
 
 #[test]

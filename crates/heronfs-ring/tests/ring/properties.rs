@@ -9,7 +9,7 @@ use proptest::prelude::*;
 
 use crate::cluster::{Cluster, get_address};
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Copy, Debug)]
 enum Fault {
     PowerOff,
     Kill,
@@ -30,8 +30,8 @@ fn generate_fault() -> impl Strategy<Value = Fault> {
     ]
 }
 
-fn apply_fault(cluster: &mut Cluster, index: usize, fault: &Fault) {
-    match *fault {
+fn apply_fault(cluster: &mut Cluster, index: usize, fault: Fault) {
+    match fault {
         Fault::PowerOff => cluster.power_off(index),
         Fault::Kill => cluster.hosts[index].ring = None,
         Fault::Restart | Fault::RestartWithEmptyDisk => {
@@ -70,6 +70,57 @@ fn replay_events(cluster: &Cluster, index: usize) -> BTreeSet<(PeerId, Incarnati
     neighbors.into_iter().collect()
 }
 
+/// The first host, the number of hosts, their fault, and the milliseconds until the next step.
+type Step = (usize, usize, Fault, u64);
+
+/// Asserts that the ring converges after `steps`, and that each peer's events describe its view.
+fn check_convergence(seed: u64, peer_count: usize, loss_probability: f64, steps: &[Step]) {
+    let mut cluster = Cluster::new(seed, peer_count);
+    cluster.loss_probability = loss_probability;
+    (0..peer_count).for_each(|index| cluster.start_peer(index));
+    for &(first_index, host_count, fault, delay_milliseconds) in steps {
+        for index in first_index..first_index + host_count {
+            apply_fault(&mut cluster, index % peer_count, fault);
+        }
+        cluster.advance_time(Duration::from_millis(delay_milliseconds));
+    }
+    cluster.loss_probability = 0.0;
+    cluster.hosts.iter_mut().for_each(|host| host.side = 0);
+    apply_fault(&mut cluster, 0, Fault::Restart);
+    cluster.advance_time(Duration::from_secs(10));
+    cluster.wait_for_convergence(Duration::from_secs(90));
+    for index in cluster.list_running() {
+        let neighbors =
+            cluster.get_view(index).list_neighbors().map(|peer| (peer.peer_id(), peer.incarnation));
+        assert_eq!(replay_events(&cluster, index), neighbors.collect());
+    }
+}
+
+#[test]
+fn restart_during_overlapping_pauses_of_a_neighbor_is_no_clone() {
+    use Fault::*;
+    let steps = [
+        (56, 12, PowerOff, 471),
+        (67, 19, Restart, 1873),
+        (22, 8, Pause(6574), 2799),
+        (15, 19, MoveToSide(0), 1243),
+        (17, 4, Restart, 798),
+        (63, 2, Restart, 1934),
+        (72, 2, Kill, 375),
+        (30, 10, Restart, 1907),
+        (17, 19, PowerOff, 866),
+        (62, 14, MoveToSide(0), 1879),
+        (75, 1, RestartWithEmptyDisk, 1190),
+        (65, 8, RestartWithEmptyDisk, 2432),
+        (39, 18, Restart, 1697),
+        (45, 10, Pause(9870), 1220),
+        (75, 15, Pause(6740), 374),
+        (69, 11, Kill, 149),
+        (50, 12, Pause(4003), 629),
+    ];
+    check_convergence(695264169825488, 35, 0.18714567699088044, &steps);
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { cases: 48, max_shrink_iters: 16, failure_persistence: None, ..ProptestConfig::default() })]
 
@@ -80,24 +131,7 @@ proptest! {
         loss_probability in 0.0..0.2,
         steps in prop::collection::vec((0..90usize, 1..20usize, generate_fault(), 0..3000u64), 0..20),
     ) {
-        let mut cluster = Cluster::new(seed, peer_count);
-        cluster.loss_probability = loss_probability;
-        (0..peer_count).for_each(|index| cluster.start_peer(index));
-        for (first_index, host_count, fault, delay_milliseconds) in steps {
-            for index in first_index..first_index + host_count {
-                apply_fault(&mut cluster, index % peer_count, &fault);
-            }
-            cluster.advance_time(Duration::from_millis(delay_milliseconds));
-        }
-        cluster.loss_probability = 0.0;
-        cluster.hosts.iter_mut().for_each(|host| host.side = 0);
-        apply_fault(&mut cluster, 0, &Fault::Restart);
-        cluster.advance_time(Duration::from_secs(10));
-        cluster.wait_for_convergence(Duration::from_secs(90));
-        for index in cluster.list_running() {
-            let neighbors = cluster.get_view(index).list_neighbors().map(|peer| (peer.peer_id(), peer.incarnation));
-            prop_assert_eq!(replay_events(&cluster, index), neighbors.collect());
-        }
+        check_convergence(seed, peer_count, loss_probability, &steps);
     }
 
     #[test]
