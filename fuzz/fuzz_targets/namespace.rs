@@ -7,9 +7,9 @@ use std::time::Duration;
 use heronfs_fuzz::samples::{VOLUME, build_blob_id, build_identity, list_index_requests};
 use heronfs_fuzz::{decode_sequence, encode_sequence, write_seeds};
 use heronfs_namespace::{Command, Genesis, Namespace, Operation};
-use heronfs_proto::codec::{decode, encode};
+use heronfs_proto::codec::{decode_message, encode_message};
 use heronfs_proto::index::{IndexRequest, IndexResponse, UnixTime};
-use heronfs_proto::{ChunkSize, RingKey};
+use heronfs_proto::{ChunkSize, FeatureLevel, RingKey};
 use libfuzzer_sys::fuzz_target;
 use redb::backends::InMemoryBackend;
 use redb::{Database, ReadableDatabase};
@@ -40,7 +40,7 @@ fn run_actions(database: &Database, actions: Vec<Action>) {
     };
     let mut transaction = database.begin_write().unwrap();
     namespace.initialize(&transaction, &genesis).unwrap();
-    let mut time = UnixTime(0);
+    let (mut time, mut level) = (UnixTime(0), FeatureLevel::MAX);
     for action in actions {
         let operation = match action {
             Action::Request(caller, IndexRequest::Query { query, .. }) => {
@@ -50,22 +50,22 @@ fn run_actions(database: &Database, actions: Vec<Action>) {
                     &build_identity(caller),
                     &query,
                 );
-                decode::<IndexResponse>(&encode(&response.unwrap())).unwrap();
+                decode_message::<IndexResponse>(&encode_message(&response.unwrap())).unwrap();
                 transaction = database.begin_write().unwrap();
                 continue;
             }
-            Action::Request(caller, request) if caller > u8::MAX / 2 => {
-                Operation::Request { identity: build_identity(caller), request }
-            }
             Action::Request(caller, request) => {
-                let (elapsed, identity) = (Duration::ZERO, build_identity(caller));
-                Operation::Level2Request { elapsed, identity, request }
+                level = FeatureLevel(1 + u32::from(caller / 86))
+                    .max(FeatureLevel::get_required_by(&request));
+                Operation::Request { identity: build_identity(caller), request }
             }
             Action::Maintain(now) => {
                 time = now;
                 Operation::Maintain
             }
-            Action::StartEpoch(epoch) => Operation::StartEpoch(epoch),
+            Action::StartEpoch(epoch) => {
+                Operation::StartEpoch { epoch, superseded_epochs: [].into() }
+            }
             Action::ImportPage(data) => {
                 drop(other_slot.import_page(&transaction, &data));
                 continue;
@@ -75,7 +75,8 @@ fn run_actions(database: &Database, actions: Vec<Action>) {
                 continue;
             }
         };
-        namespace.apply(&transaction, &Command { time, operation }).unwrap();
+        let command = Command::new(time, Duration::ZERO, level.into(), operation);
+        namespace.apply(&transaction, &command).unwrap();
     }
 }
 

@@ -7,7 +7,7 @@ use std::fmt::Debug;
 use heronfs_fuzz::{samples, write_seeds};
 use heronfs_namespace::Command;
 use heronfs_proto::BlobId;
-use heronfs_proto::codec::{decode, decode_message, decode_record, encode, encode_message};
+use heronfs_proto::codec::{Encoded, decode_message, decode_record, encode_message};
 use heronfs_proto::consensus::Configuration;
 use heronfs_proto::control::{PeerMessage, Request, Response};
 use heronfs_proto::path::RemotePath;
@@ -19,7 +19,7 @@ use serde::de::DeserializeOwned;
 
 fn check_round_trip<T: Serialize + DeserializeOwned + PartialEq + Debug>(bytes: &[u8]) {
     if let Ok((value, _)) = postcard::take_from_bytes::<T>(bytes) {
-        assert_eq!(decode::<T>(&encode(&value)).unwrap(), value);
+        assert_eq!(Encoded::from_value(&value).decode_strictly::<T>().unwrap(), value);
     }
     if let Ok(value) = decode_message::<T>(bytes) {
         assert_eq!(decode_message::<T>(&encode_message(&value)).unwrap(), value);
@@ -47,7 +47,7 @@ const CHECKS: [fn(&[u8]); 11] = [
     check_round_trip::<Command>,
     check_round_trip::<Configuration>,
     check_text,
-    |bytes| drop(decode_record::<Command>(bytes)),
+    |bytes| drop(decode_record::<Vec<u8>>(bytes).map(|payload| Command::decode(&payload))),
 ];
 
 fuzz_target!(

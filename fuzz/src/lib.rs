@@ -28,7 +28,7 @@ pub fn decode_sequence<T: DeserializeOwned>(mut input: &[u8]) -> Vec<T> {
 
 /// The inverse of [`decode_sequence`].
 pub fn encode_sequence<T: serde::Serialize>(values: impl IntoIterator<Item = T>) -> Vec<u8> {
-    values.into_iter().flat_map(|value| heronfs_proto::codec::encode(&value)).collect()
+    values.into_iter().flat_map(|value| postcard::to_stdvec(&value).unwrap()).collect()
 }
 
 /// Adds valid inputs to the corpus in `FUZZ_SEED_DIRECTORY`, before libFuzzer reads it.

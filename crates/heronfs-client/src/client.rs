@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use heronfs_cache::CachedExchange;
 use heronfs_net::{CallDriver, ControlPool, Credential, Network};
-use heronfs_proto::codec::encode;
+use heronfs_proto::codec::measure_encoded_size;
 use heronfs_proto::control::{Answer, CallError, Holder, Request, Response, Subject, Target};
 use heronfs_proto::index::{
     IndexError, IndexRequest, LockId, Mutation, Outcome, Query, Reply, check_request_size,
@@ -257,7 +257,7 @@ impl Client {
         let lock_ids = Vec::from_iter(fence_lock.into_iter().chain(self.required_lock));
         mutations.splice(..0, lock_ids.iter().copied().map(Mutation::RequireLock));
         // A peer closes the connection on a far larger request, which would be retried in vain.
-        check_request_size(mutations.len(), encode(&mutations).len())?;
+        check_request_size(mutations.len(), measure_encoded_size(&mutations))?;
         self.settle_requests(group.clone()).await?;
         let (now, mutation_count, nonce) = (BootTime::now(), mutations.len(), rand::random());
         let call = MutateCall::new(

@@ -45,6 +45,7 @@ pub(crate) fn is_corruption(error: &StorageError) -> bool {
         // Bytes with a valid checksum fail to decode on every voter alike, so none may discard them.
         StorageError::Decode(error) => matches!(error, DecodeError::ChecksumMismatch),
         StorageError::Inconsistent(_) => true,
+        StorageError::LevelNotFinalized(_) => false,
     }
 }
 

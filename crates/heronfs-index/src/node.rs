@@ -203,7 +203,7 @@ impl Node {
 
     /// Appends `command` on the leader and returns its index. The caller broadcasts it.
     pub(crate) fn propose_command(&mut self, command: &Command) -> u64 {
-        self.propose(false, encode(command))
+        self.propose(false, command.encode())
     }
 
     /// Appends and broadcasts `configuration` on the leader, which has no other change pending.

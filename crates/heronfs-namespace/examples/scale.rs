@@ -31,8 +31,9 @@ impl Volume {
         } else {
             Durability::None
         })?;
-        let response =
-            self.namespace.apply(&transaction, &Command { time: UnixTime::now(), operation })?;
+        let rules = heronfs_proto::FeatureLevel::MAX.into();
+        let command = Command::new(UnixTime::now(), Default::default(), rules, operation);
+        let response = self.namespace.apply(&transaction, &command)?;
         transaction.commit()?;
         self.sequence = response.sequence;
         Ok(response.result?)

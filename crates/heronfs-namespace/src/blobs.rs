@@ -11,6 +11,7 @@ use heronfs_proto::{
     Access, BlobId, CHUNKS_PER_SEGMENT, Capability, Identity, MAX_CHUNKS_PER_BLOB, PeerId,
 };
 
+use crate::ReplayRules;
 use crate::error::{Result, StorageError, check_argument, check_limit};
 use crate::keys;
 use crate::records::{BlobRecord, IndexTime, PendingBlob};
@@ -258,7 +259,7 @@ impl WritableState<'_> {
         let (length, count) = self.get_live_blob(blob_id)?;
         if count > 1 {
             // Earlier capabilities may permit blocks that no version uses now, so they must expire.
-            self.header.sequence += u64::from(!self.is_format_2_request);
+            self.header.sequence += u64::from(self.rules > ReplayRules::FORMAT_2);
             self.record_reference_change(blob_id, length, count, count - 1)?;
             let record = BlobRecord::Live { length, reference_count: count - 1 };
             return Ok(self.put(keys::blob(blob_id), &record)?);

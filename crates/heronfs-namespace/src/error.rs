@@ -1,5 +1,6 @@
 //! The two ways in which an operation fails: a refusal, or a failure of the local database.
 
+use heronfs_proto::FeatureLevel;
 use heronfs_proto::codec::DecodeError;
 use heronfs_proto::index::IndexError;
 pub(crate) use heronfs_proto::index::check_limit;
@@ -18,6 +19,9 @@ pub enum StorageError {
     /// Records are missing or contradict each other.
     #[error("index state is corrupt: {0}")]
     Inconsistent(&'static str),
+    /// A bug: a command has set a field of a higher level than its own.
+    #[error("an index record needs feature level {0}, but its command has a lower one")]
+    LevelNotFinalized(FeatureLevel),
 }
 
 impl From<redb::StorageError> for StorageError {

@@ -10,6 +10,7 @@ use heronfs_proto::index::{
 };
 use heronfs_proto::path::{MAX_PATH_BYTES, VolumePath};
 
+use crate::ReplayRules;
 use crate::error::{Result, check_argument, check_limit};
 use crate::records::Node;
 use crate::state::WritableState;
@@ -79,7 +80,10 @@ impl WritableState<'_> {
                             (node.entry.mode, node.entry.metadata.clone());
                     }
                     let is_append = matches!(destination.condition, Condition::AppendTo(_));
-                    if self.is_level_2_request && is_append && entry.size == node.entry.size {
+                    if self.rules >= ReplayRules::LEVEL_2
+                        && is_append
+                        && entry.size == node.entry.size
+                    {
                         entry.modified = node.entry.modified;
                     }
                 }
@@ -150,17 +154,20 @@ impl WritableState<'_> {
                 // Either a mount uses the directory of a marker, or a marker did not create it.
                 let sets_metadata =
                     (attributes.metadata.iter().flatten()).any(|(key, _)| !is_index_key(key));
-                if self.is_level_2_request
+                if self.rules >= ReplayRules::LEVEL_2
                     && !node.entry.is_implicit()
                     && node.entry.has_user_metadata() != sets_metadata
                 {
                     node.entry.metadata.insert(KEPT_DIRECTORY_KEY.to_owned(), String::new());
                 }
                 // Feature level 1 left its metadata in the directory of a deleted marker.
-                if self.is_level_2_request && node.entry.is_implicit() {
+                if self.rules >= ReplayRules::LEVEL_2 && node.entry.is_implicit() {
                     node.entry.metadata.retain(|key, _| is_index_key(key));
                 }
-                if self.is_level_2_request && sets_metadata && node.entry.is_plain_directory() {
+                if self.rules >= ReplayRules::LEVEL_2
+                    && sets_metadata
+                    && node.entry.is_plain_directory()
+                {
                     let time = self.header.wall_time.0.to_string();
                     node.entry.metadata.insert(MARKER_CREATION_TIME_KEY.to_owned(), time);
                 }
@@ -212,8 +219,11 @@ impl WritableState<'_> {
         attributes: &Attributes,
     ) -> Result<Entry> {
         let mut index_metadata = node.entry.metadata.clone();
-        index_metadata.retain(|key, _| self.is_level_2_request && is_index_key(key));
-        if self.is_level_2_request && node.entry.is_file() && attributes.metadata.is_none() {
+        index_metadata.retain(|key, _| self.rules >= ReplayRules::LEVEL_2 && is_index_key(key));
+        if self.rules >= ReplayRules::LEVEL_2
+            && node.entry.is_file()
+            && attributes.metadata.is_none()
+        {
             let times = format!("{} {}", self.header.wall_time.0, node.entry.content_changed().0);
             index_metadata.insert(CONTENT_TIME_KEY.to_owned(), times);
         }
@@ -245,7 +255,7 @@ impl WritableState<'_> {
         }
         self.unlink_node(&source_location, &node)?;
         self.record_change(&mut node.entry);
-        if self.is_level_2_request {
+        if self.rules >= ReplayRules::LEVEL_2 {
             if is_directory {
                 let time = self.header.wall_time.0.to_string();
                 node.entry.metadata.insert(MOVE_TIME_KEY.to_owned(), time);

@@ -7,14 +7,18 @@ mod access;
 mod blobs;
 mod block_references;
 mod children;
+mod command;
 mod discard_scan;
 mod discardable;
 mod error;
 mod files;
+#[cfg(test)]
+mod fixtures;
 mod holds;
 mod keys;
 mod listing;
 mod locks;
+mod migration;
 mod multipart;
 mod mutations;
 mod name_reservations;
@@ -32,20 +36,18 @@ mod splice;
 mod state;
 mod subtree_bounds;
 mod tree;
-mod upgrade;
 mod validation;
 mod volume_deletion;
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
-use heronfs_proto::codec::{DecodeError, decode};
-use heronfs_proto::index::{DeletedVolume, IndexRequest, IndexResponse, Query, UnixTime};
+use heronfs_proto::index::{DeletedVolume, IndexResponse, Query, UnixTime};
 use heronfs_proto::path::Name;
 use heronfs_proto::{ChunkSize, GrantRemoval, Identity, RingKey, VolumeId};
 use redb::{ReadOnlyTable, ReadTransaction, TableDefinition, WriteTransaction};
 use serde::{Deserialize, Serialize};
 
+pub use crate::command::{Command, Operation, ReplayRules};
 pub use crate::error::StorageError;
 pub use crate::snapshot::SnapshotPage;
 use crate::state::{RawBytes, State};
@@ -67,102 +69,6 @@ pub enum Genesis {
     },
 }
 
-/// The payload of a log entry.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Command {
-    /// The wall time at which the leader proposed the command.
-    pub time: UnixTime,
-    /// The operation.
-    pub operation: Operation,
-}
-
-impl Command {
-    /// Decodes the payload of a log entry.
-    pub fn decode(payload: &[u8]) -> Result<Self, DecodeError> {
-        decode(payload)
-    }
-
-    /// Returns the epochs that a command of feature level 2 supersedes, and then the one that it starts.
-    pub fn list_epochs(&self) -> Vec<u64> {
-        match &self.operation {
-            Operation::Level2StartEpoch { epoch, superseded_epochs } => {
-                superseded_epochs.iter().chain([epoch]).copied().collect()
-            }
-            _ => Vec::new(),
-        }
-    }
-
-    /// Returns the caller and the request, if the command has one.
-    fn get_request(&self) -> Option<(&Identity, &IndexRequest)> {
-        match &self.operation {
-            Operation::Format2Request { identity, request }
-            | Operation::Request { identity, request }
-            | Operation::Level2Request { identity, request, .. } => Some((identity, request)),
-            _ => None,
-        }
-    }
-
-    /// Returns the time by which a command of feature level 2 advances the index clock.
-    fn get_elapsed_time(&self) -> Option<Duration> {
-        match self.operation {
-            Operation::Level2Request { elapsed, .. } | Operation::Level2Maintain { elapsed } => {
-                Some(elapsed)
-            }
-            _ => None,
-        }
-    }
-}
-
-/// What a [`Command`] does.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Operation {
-    /// A `Request` in the log of a release without node identities. Another voter may have applied
-    /// it with that release, so it records no [`heronfs_proto::index::NodeHistory`], no cause of a
-    /// retirement and no removed directory.
-    Format2Request {
-        /// The authenticated caller.
-        identity: Identity,
-        /// Any request except a query.
-        request: IndexRequest,
-    },
-    /// A `Maintain` in the log of that release. It leaves the sequence number as it is.
-    Format2Maintain,
-    /// Starts the given random epoch. It must precede every request after a forced recovery.
-    StartEpoch(u64),
-    /// A client's request.
-    Request {
-        /// The authenticated caller.
-        identity: Identity,
-        /// Any request except a query.
-        request: IndexRequest,
-    },
-    /// Expires a bounded number of uploads and retained versions.
-    /// See [`Namespace::is_maintenance_due`].
-    Maintain,
-    /// Replaces `Request` from feature level 2. Only a commit discards versions for the quota, and
-    /// a rename measures the paths that exist.
-    Level2Request {
-        /// For how long the group has accepted writes since the previous command.
-        elapsed: Duration,
-        /// The authenticated caller.
-        identity: Identity,
-        /// Any request except a query.
-        request: IndexRequest,
-    },
-    /// Replaces `Maintain` from feature level 2.
-    Level2Maintain {
-        /// As in `Level2Request`.
-        elapsed: Duration,
-    },
-    /// Replaces `StartEpoch` from feature level 2.
-    Level2StartEpoch {
-        /// The new random epoch.
-        epoch: u64,
-        /// The epochs whose logs may be discarded for this one.
-        superseded_epochs: BTreeSet<u64>,
-    },
-}
-
 /// One state in a database: a redb table of its own. The handle holds no data.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Namespace {
@@ -174,6 +80,11 @@ impl Namespace {
     /// independent, so a snapshot can be imported into one while another stays in use.
     pub fn new(group: RingKey, slot: u64) -> Self {
         Self { table_name: format!("namespace-{:016x}-{slot:x}", group.0) }
+    }
+
+    /// Returns the name of the redb table, whose keys and values are byte strings.
+    pub fn table_name(&self) -> &str {
+        &self.table_name
     }
 
     fn get_definition(&self) -> TableDefinition<'_, RawBytes, RawBytes> {
@@ -258,7 +169,7 @@ impl Namespace {
         Ok(self.load_state(transaction)?.header.wall_time)
     }
 
-    /// Returns the superseded epochs and then the current one. [`Operation::StartEpoch`] does not
+    /// Returns the superseded epochs and then the current one. A recovery at level 1 did not
     /// record its predecessor, so its epoch counts as 0, which every later one supersedes.
     pub fn list_epochs(&self, transaction: &ReadTransaction) -> Result<Vec<u64>, StorageError> {
         let header = self.load_state(transaction)?.header;

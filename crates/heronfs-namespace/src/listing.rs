@@ -1,6 +1,6 @@
 //! Paged listings. A page costs one seek for each directory level plus its own items.
 
-use heronfs_proto::codec::encode;
+use heronfs_proto::codec::measure_encoded_size;
 use heronfs_proto::index::{
     IndexError, ListedEntry, ListedVersion, MAX_PAGE_BYTES, MAX_PAGE_LENGTH, Page, RetiredEntry,
     VersionCursor, VersionId,
@@ -32,7 +32,7 @@ impl<Item: Serialize, Cursor> PageBuilder<Item, Cursor> {
     fn push(&mut self, cursor: Cursor, item: Item) {
         self.is_truncated = self.items.len() == self.limit || self.byte_count > MAX_PAGE_BYTES;
         if !self.is_truncated {
-            self.byte_count += encode(&item).len();
+            self.byte_count += measure_encoded_size(&item);
             self.items.push(item);
             self.last_cursor = Some(cursor);
         }

@@ -8,6 +8,7 @@ use heronfs_proto::index::{
 };
 use heronfs_proto::path::VolumePath;
 
+use crate::ReplayRules;
 use crate::error::{Result, check_argument, check_limit};
 use crate::keys;
 use crate::listing::collect_page;
@@ -120,7 +121,7 @@ impl WritableState<'_> {
             self.release_part_blob(replaced)?;
         }
         let blob = self.commit_blobs(owner, content)?.pop();
-        if let Some(blob) = blob.filter(|_| self.is_level_2_request) {
+        if let Some(blob) = blob.filter(|_| self.rules >= ReplayRules::LEVEL_2) {
             self.add_part_bytes(blob)?;
         }
         let part = Part {
@@ -147,7 +148,8 @@ impl WritableState<'_> {
         for ((number, part_etag), position) in parts.iter().zip(1_u32..) {
             let stored = self.get(&keys::part(upload_id, *number))?;
             let is_match = |etag: &str| {
-                etag == part_etag || self.is_level_2_request && is_same_part(etag, part_etag)
+                etag == part_etag
+                    || self.rules >= ReplayRules::LEVEL_2 && is_same_part(etag, part_etag)
             };
             let stored =
                 stored.filter(|stored| *number > previous_number && is_match(&stored.part.etag));
@@ -162,7 +164,7 @@ impl WritableState<'_> {
         self.delete_multipart(&record)?;
         let entry = self.allocate_file(blobs, Some(etag.to_owned()));
         let mut attributes = record.attributes;
-        if self.is_level_2_request && !empty_positions.is_empty() {
+        if self.rules >= ReplayRules::LEVEL_2 && !empty_positions.is_empty() {
             let mut extended = attributes.clone();
             let metadata = extended.metadata.get_or_insert_default();
             metadata.insert(EMPTY_PARTS_KEY.to_owned(), empty_positions.join(","));

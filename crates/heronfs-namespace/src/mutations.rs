@@ -1,7 +1,7 @@
 //! Dispatch of the mutations of a batch.
 
 use heronfs_proto::Identity;
-use heronfs_proto::codec::encode;
+use heronfs_proto::codec::measure_encoded_size;
 use heronfs_proto::index::{IndexError, MAX_PAGE_BYTES, Mutation, Outcome};
 
 use crate::discard_scan::DiscardScan;
@@ -32,7 +32,7 @@ impl WritableState<'_> {
                 outcomes.resize(mutations.len(), outcome);
                 break;
             }
-            reply_bytes += encode(&outcome).len() as u64;
+            reply_bytes += measure_encoded_size(&outcome) as u64;
             outcomes.push(outcome);
         }
         Ok(outcomes)

@@ -8,6 +8,7 @@ use heronfs_proto::index::{
 };
 use heronfs_proto::path::{MAX_PATH_DEPTH, VolumePath};
 
+use crate::ReplayRules;
 use crate::error::{Failure, Result, StorageError};
 use crate::keys;
 use crate::state::{State, Table};
@@ -68,7 +69,7 @@ impl<T: Table> State<T> {
     }
 
     fn set_node_state(&self, entry: &mut Entry, state: NodeState) {
-        entry.history = match (self.is_format_2_request, state.is_implicit) {
+        entry.history = match (self.rules == ReplayRules::FORMAT_2, state.is_implicit) {
             (true, true) => NodeHistory::CreatedImplicitly,
             (true, false) => NodeHistory::Created,
             _ => NodeHistory::Changed(NodeState { changed: self.header.wall_time, ..state }.into()),

@@ -8,12 +8,13 @@ use heronfs_proto::Hash;
 use heronfs_proto::index::{Entry, UnixTime};
 use serde::{Deserialize, Serialize};
 
+use crate::ReplayRules;
 use crate::error::Result;
 use crate::keys;
 use crate::state::{State, Table, WritableState};
 use crate::tree::Location;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct PreviousContent {
     second: UnixTime,
     /// `None` for several contents, a directory or a file without a hash.
@@ -66,7 +67,9 @@ impl WritableState<'_> {
     /// Notes that an entry gets a name or new attributes in this command.
     pub fn record_change_second(&mut self) -> Result<()> {
         let second = self.get_second();
-        if self.is_level_2_request && self.get(&keys::last_change_second())? != Some(second) {
+        if self.rules >= ReplayRules::LEVEL_2
+            && self.get(&keys::last_change_second())? != Some(second)
+        {
             self.put(keys::last_change_second(), &second)?;
         }
         Ok(())
@@ -74,7 +77,7 @@ impl WritableState<'_> {
 
     /// Notes that `entry` leaves `location`.
     pub fn record_previous_content(&mut self, location: &Location, entry: &Entry) -> Result<()> {
-        if !self.is_level_2_request {
+        if self.rules < ReplayRules::LEVEL_2 {
             return Ok(());
         }
         // Each call adds at most one item, so the queue cannot grow without maintenance either.

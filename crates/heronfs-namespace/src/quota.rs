@@ -3,6 +3,7 @@
 use heronfs_proto::index::{BlobExtent, IndexError, Outcome, Reply, UNRESERVED_UPLOAD_BYTES};
 use heronfs_proto::{BlobId, Capability};
 
+use crate::ReplayRules;
 use crate::discard_scan::DiscardScan;
 use crate::error::Result;
 use crate::keys::{self, Key};
@@ -53,7 +54,7 @@ impl<T: Table> State<T> {
     fn permits_unreserved_uploads(&self, quota_bytes: u64) -> Result<bool> {
         // Without retention, a commit can free more than a reservation would ask for. At feature
         // level 1, a reservation would discard versions.
-        if self.header.retention.is_zero() || !self.is_level_2_request {
+        if self.header.retention.is_zero() || self.rules < ReplayRules::LEVEL_2 {
             return Ok(true);
         }
         let usage = &self.header.usage;
@@ -76,7 +77,7 @@ impl WritableState<'_> {
         };
         let excess_bytes = self.header.usage.stored_bytes.saturating_sub(target_bytes);
         let is_admitted = excess_bytes == 0
-            || if self.is_level_2_request {
+            || if self.rules >= ReplayRules::LEVEL_2 {
                 excess_bytes <= self.get_discardable_bytes()?
             } else {
                 self.discard_at_level_1(excess_bytes)?
@@ -113,8 +114,8 @@ impl WritableState<'_> {
         let outcome = mutate(self)?;
         let (stored_bytes, part_bytes) = (self.header.usage.stored_bytes, self.get_part_bytes()?);
         let added_bytes = stored_bytes.saturating_sub(previous_bytes);
-        let is_commit =
-            self.is_level_2_request && stored_bytes - part_bytes > previous_committed_bytes;
+        let is_commit = self.rules >= ReplayRules::LEVEL_2
+            && stored_bytes - part_bytes > previous_committed_bytes;
         if added_bytes > 0 || is_commit {
             self.enforce_quota(added_bytes, 0)?;
         }

@@ -4,14 +4,15 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use heronfs_proto::PeerId;
+use heronfs_proto::codec::Since;
 use heronfs_proto::index::{
-    Attributes, BlobExtent, DEFAULT_RETENTION, Entry, MultipartUpload, Part, Retirement,
-    RetirementCause, UnixTime, Usage, VersionId,
+    Attributes, BlobExtent, DEFAULT_RETENTION, Entry, MultipartUpload, Part, Retirement, UnixTime,
+    Usage, VersionId,
 };
-use heronfs_proto::path::VolumePath;
 use serde::{Deserialize, Serialize};
 
-use crate::{Command, Genesis};
+use crate::migration::StoredNodeStatus;
+use crate::{Command, Genesis, ReplayRules};
 
 /// One command advances the index clock by at most this much, so that a leader whose wall clock is
 /// wrong cannot expire every upload and retained version at once.
@@ -48,6 +49,9 @@ pub(crate) struct Header {
     pub quota_bytes: Option<u64>,
     pub retention: Duration,
     pub usage: Usage,
+    /// The highest rules, from level 3, that a command has had. Every later command gets them.
+    #[serde(default, with = "Since::<3>")]
+    pub min_rules: ReplayRules,
 }
 
 impl Header {
@@ -66,13 +70,13 @@ impl Header {
             quota_bytes: None,
             retention: DEFAULT_RETENTION,
             usage: Usage::default(),
+            min_rules: ReplayRules::default(),
         }
     }
 
     /// Returns the index clock after `command`.
     pub fn project_clock(&self, command: &Command) -> IndexTime {
-        let elapsed =
-            command.get_elapsed_time().unwrap_or(command.time.measure_since(self.wall_time));
+        let elapsed = command.elapsed.unwrap_or(command.time.measure_since(self.wall_time));
         self.clock.add_duration(elapsed.min(MAX_CLOCK_STEP))
     }
 
@@ -91,15 +95,10 @@ pub(crate) struct Node {
 }
 
 impl Node {
-    pub fn get_retirement(&self) -> Option<Retirement> {
-        match self.status.clone() {
+    pub fn get_retirement(&self) -> Option<&Retirement> {
+        match &self.status {
             NodeStatus::Current => None,
-            NodeStatus::Format2Retired { path, time } => {
-                Some(Retirement { path, time, cause: RetirementCause::Removal })
-            }
-            NodeStatus::Retired(retirement) | NodeStatus::Level2Retired { retirement, .. } => {
-                Some(retirement)
-            }
+            NodeStatus::Retired { retirement, .. } => Some(retirement),
         }
     }
 }
@@ -120,15 +119,11 @@ pub(crate) struct SubtreeBound {
 
 /// Whether a [`Node`] still has a name.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "StoredNodeStatus", into = "StoredNodeStatus")]
 pub(crate) enum NodeStatus {
     Current,
-    /// The cause was not recorded.
-    Format2Retired {
-        path: VolumePath,
-        time: UnixTime,
-    },
-    Retired(Retirement),
-    Level2Retired {
+    /// The fields are those of [`heronfs_proto::index::RetiredEntry`].
+    Retired {
         retirement: Retirement,
         sequence: u64,
     },

@@ -6,6 +6,7 @@ use heronfs_proto::index::{
 };
 use heronfs_proto::path::VolumePath;
 
+use crate::ReplayRules;
 use crate::children::split_child_key;
 use crate::error::{Result, check_argument};
 use crate::keys;
@@ -17,7 +18,8 @@ impl WritableState<'_> {
     /// Returns whether `directory` has no entry, nor an `O_EXCL` file that awaits its commit.
     fn is_unused_directory(&self, directory: &Entry) -> Result<bool> {
         Ok(self.is_empty_directory(directory)?
-            && !(self.is_level_2_request && self.has_exclusive_creation(directory.version)?))
+            && !(self.rules >= ReplayRules::LEVEL_2
+                && self.has_exclusive_creation(directory.version)?))
     }
 
     /// Checks that `entry` is an empty directory if `expects_directory`, and otherwise that it is
@@ -61,7 +63,9 @@ impl WritableState<'_> {
                 );
             }
             RemoveMode::Object { is_directory: true }
-                if self.is_level_2_request && entry.is_directory() && entry.is_kept() =>
+                if self.rules >= ReplayRules::LEVEL_2
+                    && entry.is_directory()
+                    && entry.is_kept() =>
             {
                 node.entry.metadata.retain(|key, _| is_index_key(key));
                 self.replace_node(&location, &node)?;
@@ -70,7 +74,7 @@ impl WritableState<'_> {
             RemoveMode::Object { is_directory: true }
                 if entry.is_directory() && !self.is_unused_directory(entry)? =>
             {
-                if self.is_level_2_request && !entry.is_plain_directory() {
+                if self.rules >= ReplayRules::LEVEL_2 && !entry.is_plain_directory() {
                     let time = self.header.wall_time.0.to_string();
                     node.entry.metadata.insert(MARKER_REMOVAL_TIME_KEY.to_owned(), time);
                 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use heronfs_proto::codec::encode;
+use heronfs_proto::codec::measure_encoded_size;
 use heronfs_proto::index::{IndexError, IndexRequest, Reply, RequestId, UploadRequest};
 use heronfs_proto::{Access, Identity, PeerId};
 
@@ -10,7 +10,7 @@ use crate::error::{Result, StorageError, split_failure};
 use crate::keys;
 use crate::records::OutcomeAge;
 use crate::state::{State, Table, WritableState};
-use crate::{Command, Operation, validate_request};
+use crate::{Command, Operation, ReplayRules, validate_request};
 
 /// Outcomes are kept, whatever their age, while they total at most this.
 const MIN_OUTCOME_BYTES: u64 = 1 << 20;
@@ -47,30 +47,21 @@ impl WritableState<'_> {
     pub fn apply_command(&mut self, command: &Command) -> Result<RequestResult, StorageError> {
         self.header.clock = self.header.project_clock(command);
         self.header.wall_time = command.time;
+        // A new leader can learn the finalized level after the commands of that level.
+        self.rules = command.rules.max(self.header.min_rules);
+        if self.rules >= ReplayRules::LEVEL_3 {
+            self.header.min_rules = self.rules;
+        }
         self.add_derived_records()?;
-        if command.get_elapsed_time().is_some() {
+        if command.elapsed.is_some() {
             split_failure(self.count_discardable_versions())?.expect("counting refuses nothing");
         }
         match &command.operation {
-            Operation::Format2Request { identity, request } => {
-                self.is_format_2_request = true;
-                self.apply_request(identity, request)
-            }
             Operation::Request { identity, request } => self.apply_request(identity, request),
-            Operation::Level2Request { identity, request, .. } => {
-                self.is_level_2_request = true;
-                self.apply_request(identity, request)
-            }
-            Operation::Format2Maintain | Operation::Maintain | Operation::Level2Maintain { .. } => {
-                self.is_format_2_request = command.operation == Operation::Format2Maintain;
-                self.is_level_2_request = command.get_elapsed_time().is_some();
+            Operation::Maintain => {
                 self.run_atomically(|state| state.expire_records().map(|()| Reply::Done))
             }
-            Operation::StartEpoch(epoch) => {
-                self.start_epoch(*epoch);
-                Ok(Ok(Reply::Done))
-            }
-            Operation::Level2StartEpoch { epoch, superseded_epochs } => {
+            Operation::StartEpoch { epoch, superseded_epochs } => {
                 // No log of these epochs replaces this one by itself, so their lost blobs can die.
                 let blob_counts = superseded_epochs.iter().map(|epoch| (*epoch, u64::MAX));
                 self.header.blob_counts.extend(blob_counts);
@@ -134,7 +125,7 @@ impl WritableState<'_> {
             key_id,
             nonce: request_id.nonce,
             stored: self.header.clock,
-            byte_count: encode(&result).len() as u64 + OUTCOME_OVERHEAD_BYTES,
+            byte_count: measure_encoded_size(&result) as u64 + OUTCOME_OVERHEAD_BYTES,
         };
         self.header.outcome_bytes += age.byte_count;
         self.put(keys::outcome(key_id, age.nonce), &result)?;

@@ -7,12 +7,12 @@ use heronfs_proto::index::{
 };
 use heronfs_proto::path::VolumePath;
 
-use crate::Command;
 use crate::error::{Result, StorageError};
 use crate::keys;
 use crate::name_reservations::RECORD_LIFETIME;
 use crate::records::{MAX_CLOCK_STEP, Node, NodeStatus};
 use crate::state::{State, Table, WritableState};
+use crate::{Command, ReplayRules};
 
 /// While a deadline is pending, an idle group logs a command this often to advance its clock.
 const CLOCK_TICK: Duration = Duration::from_secs(MAX_CLOCK_STEP.as_secs() / 2);
@@ -23,11 +23,8 @@ impl<T: Table> State<T> {
     /// Returns the entry that a history record or an item of the retention queue refers to.
     pub fn get_retired_entry(&self, version: VersionId) -> Result<RetiredEntry, StorageError> {
         let node = self.get_required(&keys::node(version))?;
-        let retirement = (node.get_retirement())
-            .ok_or(StorageError::Inconsistent("a current version is listed as retained"))?;
-        let sequence = match node.status {
-            NodeStatus::Level2Retired { sequence, .. } => sequence,
-            _ => 0,
+        let NodeStatus::Retired { retirement, sequence } = node.status else {
+            return Err(StorageError::Inconsistent("a current version is listed as retained"));
         };
         Ok(RetiredEntry { entry: node.entry, retirement, sequence })
     }
@@ -54,7 +51,7 @@ impl<T: Table> State<T> {
         Ok(command.time < self.header.wall_time
             || !self.has_derived_records()?
             || self.is_lock_maintenance_due(clock)?
-            || command.get_elapsed_time().is_some() && self.is_quota_maintenance_due(clock)?
+            || command.elapsed.is_some() && self.is_quota_maintenance_due(clock)?
             || deadlines.into_iter().flatten().any(|deadline| is_tick_due || deadline <= clock))
     }
 }
@@ -68,17 +65,15 @@ impl WritableState<'_> {
         cause: RetirementCause,
     ) -> Result<()> {
         let is_directory = node.entry.is_directory();
-        if self.header.retention.is_zero() || is_directory && self.is_format_2_request {
+        if self.header.retention.is_zero() || is_directory && self.rules == ReplayRules::FORMAT_2 {
             return self.destroy_version(&node.entry);
         }
         let (version, clock, time) = (node.entry.version, self.header.clock, self.header.wall_time);
-        node.status = if self.is_format_2_request {
-            NodeStatus::Format2Retired { path: path.clone(), time }
-        } else if self.is_level_2_request {
-            let retirement = Retirement { path: path.clone(), time, cause };
-            NodeStatus::Level2Retired { retirement, sequence: self.header.sequence }
-        } else {
-            NodeStatus::Retired(Retirement { path: path.clone(), time, cause })
+        let cause =
+            if self.rules > ReplayRules::FORMAT_2 { cause } else { RetirementCause::Removal };
+        node.status = NodeStatus::Retired {
+            retirement: Retirement { path: path.clone(), time, cause },
+            sequence: if self.rules >= ReplayRules::LEVEL_2 { self.header.sequence } else { 0 },
         };
         self.header.usage.retained_version_count += u64::from(!is_directory);
         self.put(keys::node(version), &node)?;
@@ -106,7 +101,7 @@ impl WritableState<'_> {
         self.delete(key)?;
         self.delete(keys::history_item(&retirement.path, &entry))?;
         self.destroy_version(&entry)?;
-        if self.is_level_2_request {
+        if self.rules >= ReplayRules::LEVEL_2 {
             self.put(keys::discarded_until(), &retirement.time)?;
         }
         self.spend_work(1);

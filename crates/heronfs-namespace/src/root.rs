@@ -4,6 +4,7 @@ use heronfs_proto::index::{IndexError, MAX_REVOCATIONS, Page, VolumeRecord};
 use heronfs_proto::path::Name;
 use heronfs_proto::{Contact, FeatureLevel, Identity, RingKey, Role, VolumeId};
 
+use crate::ReplayRules;
 use crate::error::{Result, StorageError, check_argument, check_limit};
 use crate::keys;
 use crate::listing::collect_page;
@@ -92,7 +93,7 @@ impl WritableState<'_> {
             is_founded: false,
         };
         self.put(key, &record)?;
-        if !self.is_format_2_request {
+        if self.rules > ReplayRules::FORMAT_2 {
             self.set_volume_users(name, volume_id, 0, &[])?;
         }
         Ok(record)

@@ -8,6 +8,7 @@ use heronfs_proto::index::{
 };
 use heronfs_proto::path::VolumePath;
 
+use crate::ReplayRules;
 use crate::block_references::get_block_range;
 use crate::error::{Result, check_argument, check_limit};
 use crate::state::WritableState;
@@ -41,7 +42,7 @@ impl WritableState<'_> {
             "no slice uses a blob of the content",
         )?;
         for &index in used.range(..base_blob_count) {
-            if !self.is_format_2_request
+            if self.rules > ReplayRules::FORMAT_2
                 && let Some(restriction) = self.find_block_restriction(blobs[index].blob_id)?
             {
                 let mut blob_slices = slices.iter().filter(|slice| slice.blob_index == index);

@@ -3,20 +3,20 @@
 use std::ops::Bound;
 
 use bytes::Bytes;
-use heronfs_proto::codec::{decode, decode_record, encode, encode_record};
+use heronfs_proto::codec::{Encoded, decode, encode_versioned_record, split_record};
 use heronfs_proto::index::{EntryKind, IndexError, VersionId};
 use heronfs_proto::path::{Name, VolumePath};
-use heronfs_proto::{ChunkSize, VolumeId};
+use heronfs_proto::{ChunkSize, FeatureLevel, VolumeId};
 use redb::ReadableTable;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::Genesis;
 use crate::discard_scan::DiscardScan;
 use crate::error::{Result, StorageError, split_failure};
 use crate::files::build_entry;
 use crate::keys::{self, Key};
 use crate::records::Header;
+use crate::{Genesis, ReplayRules};
 
 /// The number of entries, versions or uploads that one command removes before it stops, so that no
 /// command delays the log for long.
@@ -34,10 +34,8 @@ pub(crate) struct State<T> {
     pub header: Header,
     /// What remains of [`WORK_BUDGET`].
     pub work_budget: usize,
-    /// Whether the command is a [`crate::Operation::Format2Request`].
-    pub is_format_2_request: bool,
-    /// Whether the command is a [`crate::Operation::Level2Request`] or a `Level2Maintain`.
-    pub is_level_2_request: bool,
+    /// The rules of the command. In a query they are [`Header::min_rules`].
+    pub rules: ReplayRules,
     pub discard_scan: DiscardScan,
     /// The previous value of each key that the command has written, oldest first.
     undo_log: Vec<(Vec<u8>, Option<Vec<u8>>)>,
@@ -58,12 +56,19 @@ fn digest_key(key: &[u8]) -> [u8; 4] {
 
 /// Returns the encoded value in `record`. The checksum covers a digest of the key, so a corrupt key
 /// is detected too.
-pub(crate) fn verify_record(key: &[u8], record: &[u8]) -> Result<Bytes, StorageError> {
-    let (key_digest, value): ([u8; 4], Bytes) = decode_record(record)?;
+pub(crate) fn verify_record(key: &[u8], record: &[u8]) -> Result<Encoded, StorageError> {
+    let (version, body) = split_record(record)?;
+    let (key_digest, bytes): ([u8; 4], Bytes) = decode(body)?;
     if key_digest != digest_key(key) {
         return Err(StorageError::Inconsistent("a record is stored under another record's key"));
     }
-    Ok(value)
+    Ok(Encoded { level: FeatureLevel(version.saturating_sub(1).into()), bytes })
+}
+
+/// The format version of a record is one more than the feature level of its value.
+fn build_record(key: &[u8], value: Encoded) -> Vec<u8> {
+    let version = u8::try_from(value.level.0 + 1).expect("FeatureLevel::MAX is below 255");
+    encode_versioned_record(version, &(digest_key(key), value.bytes))
 }
 
 fn read_value<V: DeserializeOwned>(
@@ -71,17 +76,16 @@ fn read_value<V: DeserializeOwned>(
     key: &Key<V>,
 ) -> Result<Option<V>, StorageError> {
     let Some(record) = table.get(key.bytes.as_slice())? else { return Ok(None) };
-    Ok(Some(decode(&verify_record(&key.bytes, record.value())?)?))
+    Ok(Some(verify_record(&key.bytes, record.value())?.decode()?))
 }
 
 impl<T: Table> State<T> {
     fn new(table: T, header: Header) -> Self {
         Self {
             table,
+            rules: header.min_rules,
             header,
             work_budget: WORK_BUDGET,
-            is_format_2_request: false,
-            is_level_2_request: false,
             discard_scan: DiscardScan::default(),
             undo_log: Vec::new(),
         }
@@ -120,7 +124,7 @@ impl<T: Table> State<T> {
                 if !key.value().starts_with(&prefix.bytes) {
                     return Ok(None);
                 }
-                Ok(Some((Key::from_bytes(key.value().to_vec()), decode(&value)?)))
+                Ok(Some((Key::from_bytes(key.value().to_vec()), value.decode()?)))
             };
             read_item().transpose()
         }))
@@ -174,8 +178,13 @@ impl<'a> WritableState<'a> {
         self.put(keys::header(), &self.header.clone())
     }
 
+    /// Fails if `value` has a set field that a voter with only the command's rules cannot read.
     pub fn put<V: Serialize>(&mut self, key: Key<V>, value: &V) -> Result<(), StorageError> {
-        let record = encode_record(&(digest_key(&key.bytes), Bytes::from(encode(value))));
+        let value = Encoded::from_value(value);
+        if self.rules.max(ReplayRules::LEVEL_2) < value.level.into() {
+            return Err(StorageError::LevelNotFinalized(value.level));
+        }
+        let record = build_record(&key.bytes, value);
         let previous = self.table.insert(key.bytes.as_slice(), record.as_slice())?;
         self.undo_log.push((key.bytes, previous.map(|record| record.value().to_vec())));
         Ok(())

@@ -1,6 +1,6 @@
 //! The checks of a request that do not depend on the state.
 
-use heronfs_proto::codec::encode;
+use heronfs_proto::codec::measure_encoded_size;
 use heronfs_proto::index::{
     Attributes, IndexError, IndexRequest, MAX_CREDENTIAL_NAME_BYTES, MAX_ETAG_BYTES,
     MAX_METADATA_BYTES, UploadRequest, check_request_size,
@@ -19,7 +19,7 @@ pub fn validate_request(request: &IndexRequest) -> Result<(), IndexError> {
         ) => blob_ids.len(),
         _ => 1,
     };
-    check_request_size(batch_length, encode(request).len())
+    check_request_size(batch_length, measure_encoded_size(request))
 }
 
 pub(crate) fn validate_attributes(attributes: &Attributes) -> Result<(), IndexError> {

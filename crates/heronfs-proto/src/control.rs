@@ -125,6 +125,9 @@ pub enum Request {
     /// Has the receiver send [`Self::ConfirmCopies`] to a holder that the caller cannot reach, and
     /// return its reply.
     RelayConfirmation(PeerId, Vec<SegmentId>),
+    /// The transport sends an [`Self::Index`] in this form if it needs a feature level above 2, so
+    /// that a peer of an earlier release refuses it instead of skipping the fields of that level.
+    IndexAtLevel(FeatureLevel, RingKey, IndexRequest, Duration),
 }
 
 impl Request {

@@ -4,6 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::codec::Encoded;
 use crate::index::{IndexRequest, Mutation, RemoveMode};
 
 /// A set of log commands, of their effects, and of stored formats. A release that adds any raises
@@ -13,7 +14,7 @@ pub struct FeatureLevel(pub u32);
 
 type RequestPredicate = fn(&IndexRequest) -> bool;
 
-/// Each level above [`FeatureLevel::MIN`], with a predicate for the requests that it introduces.
+/// The levels that have added variants to requests, each with a predicate for those requests.
 const INTRODUCED_REQUESTS: &[(FeatureLevel, RequestPredicate)] =
     &[(FeatureLevel::LEVEL_2, has_level_2_mutation)];
 
@@ -41,7 +42,8 @@ impl FeatureLevel {
     /// Returns the level at which every voter can decode `request` and applies it alike.
     pub fn get_required_by(request: &IndexRequest) -> Self {
         let matching = INTRODUCED_REQUESTS.iter().filter(|(_, is_match)| is_match(request));
-        matching.map(|(level, _)| *level).max().unwrap_or(Self::MIN)
+        let field_level = Some(Encoded::from_value(request).level).filter(|it| *it > Self::LEVEL_2);
+        matching.map(|(level, _)| *level).chain(field_level).max().unwrap_or(Self::MIN)
     }
 }
 

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
 use heronfs_client::Client;
-use heronfs_proto::codec::encode;
+use heronfs_proto::codec::Encoded;
 use heronfs_proto::hash_tree::hash_content;
 use heronfs_proto::index::{Attributes, Entry, UnixTime};
 use heronfs_proto::path::{Name, PathError, RemotePath, VolumePath};
@@ -177,7 +177,10 @@ pub(crate) fn build_attributes(headers: &HeaderMap) -> Attributes {
 
 /// Returns a value that a copy of the file `entry` keeps, and that every change of content changes.
 fn compute_content_id(entry: &Entry) -> String {
-    entry.blake3.unwrap_or_else(|| hash_content(&encode(&(&entry.blobs, &entry.kind)))).to_string()
+    entry
+        .blake3
+        .unwrap_or_else(|| hash_content(&Encoded::from_value(&(&entry.blobs, &entry.kind)).bytes))
+        .to_string()
 }
 
 /// Makes the content headers in `attributes` valid for a copy of the file `source`.

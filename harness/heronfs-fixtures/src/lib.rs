@@ -10,7 +10,8 @@ use std::fmt::Debug;
 use std::path::PathBuf;
 use std::{env, fs};
 
-use heronfs_proto::codec;
+use heronfs_proto::FeatureLevel;
+use heronfs_proto::codec::{self, Encoded};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -24,8 +25,39 @@ pub enum Format {
     Message,
     /// Each sample must decode to the same value, and encode to the same bytes again.
     Stored,
-    /// Like `Stored`, but names may differ. The file is never updated.
+    /// Like `Stored`, but the file is never updated.
+    Released,
+    /// Like `Released`, but names may differ.
     EarlierStored,
+    /// Each sample is an [`Encoded`], which must decode to the same value and keep its length. An
+    /// update rewrites the file of [`FeatureLevel::MAX`], and leaves those of lower levels alone.
+    Extensible(FeatureLevel),
+}
+
+impl Format {
+    fn is_frozen(self) -> bool {
+        match self {
+            Self::Message | Self::Stored => false,
+            Self::Released | Self::EarlierStored => true,
+            Self::Extensible(level) => level < FeatureLevel::MAX,
+        }
+    }
+
+    fn encode<T: Serialize>(self, value: &T) -> Vec<u8> {
+        match self {
+            Self::Message => codec::encode_message(value),
+            Self::Extensible(_) => codec::encode(&Encoded::from_value(value)),
+            _ => codec::encode(value),
+        }
+    }
+
+    fn decode<T: DeserializeOwned>(self, bytes: &[u8]) -> Result<T, codec::DecodeError> {
+        match self {
+            Self::Message => codec::decode_message(bytes),
+            Self::Extensible(_) => codec::decode::<Encoded>(bytes)?.decode(),
+            _ => codec::decode(bytes),
+        }
+    }
 }
 
 /// One fixture file, and the results of the types that were checked against it.
@@ -60,11 +92,11 @@ impl FixtureFile {
                 self.errors.push(format!("{text}\n    {cause}"));
             }
         }
+        if self.format.is_frozen() {
+            return;
+        }
         for value in sampler::generate_samples::<T>(is_possible) {
-            let bytes = match self.format {
-                Format::Message => codec::encode_message(&value),
-                Format::Stored | Format::EarlierStored => codec::encode(&value),
-            };
+            let bytes = self.format.encode(&value);
             let digits = String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}")));
             self.generated_lines.push(format!("{prefix}{digits}\t{value:?}"));
         }
@@ -72,9 +104,9 @@ impl FixtureFile {
 
     /// Panics if a type has changed incompatibly, or if the file lacks a sample.
     pub fn assert_compatible(mut self) {
-        let is_frozen = self.format == Format::EarlierStored;
-        let update_mode = env::var(UPDATE_VARIABLE).ok().filter(|_| !is_frozen);
-        if update_mode.as_deref() == Some("replace") {
+        let update_mode = env::var(UPDATE_VARIABLE).ok().filter(|_| !self.format.is_frozen());
+        let is_extensible = matches!(self.format, Format::Extensible(_));
+        if update_mode.as_ref().is_some_and(|mode| is_extensible || mode == "replace") {
             (self.lines, self.errors) = Default::default();
         }
         let (path, error_count) = (self.path.display(), self.errors.len());
@@ -84,7 +116,7 @@ impl FixtureFile {
              The first is\n{}",
             self.errors[0]
         );
-        self.generated_lines.retain(|line| !is_frozen && !self.lines.contains(line));
+        self.generated_lines.retain(|line| !self.lines.contains(line));
         if update_mode.is_some() {
             let text = [self.lines, self.generated_lines].concat().join("\n") + "\n";
             return fs::write(&self.path, text).expect("the fixture file is writable");
@@ -103,8 +135,7 @@ fn check_sample<T: Serialize + DeserializeOwned + Debug>(
     bytes: &[u8],
     expected_text: &str,
 ) -> Result<(), String> {
-    let decode = if format == Format::Message { codec::decode_message } else { codec::decode };
-    let value: T = decode(bytes).map_err(|error| error.to_string())?;
+    let value: T = format.decode(bytes).map_err(|error| error.to_string())?;
     let text = format!("{value:?}");
     // The words of added fields are skipped.
     let mut words = split_words(&text);
@@ -112,8 +143,9 @@ fn check_sample<T: Serialize + DeserializeOwned + Debug>(
         split_words(expected_text).all(|expected| words.any(|word| word == expected));
     let is_compatible = match format {
         Format::Message => has_same_words,
-        Format::Stored => has_same_words && codec::encode(&value) == bytes,
-        Format::EarlierStored => codec::encode(&value) == bytes,
+        Format::Stored | Format::Released => has_same_words && format.encode(&value) == bytes,
+        Format::EarlierStored => format.encode(&value) == bytes,
+        Format::Extensible(_) => has_same_words && format.encode(&value).len() == bytes.len(),
     };
     if is_compatible { Ok(()) } else { Err(format!("now decodes as {text}")) }
 }

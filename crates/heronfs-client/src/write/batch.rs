@@ -4,7 +4,7 @@ use bytes::Bytes;
 use futures::channel::mpsc;
 use futures::{FutureExt, Stream, StreamExt, stream};
 use heronfs_net::ControlPool;
-use heronfs_proto::codec::encode;
+use heronfs_proto::codec::measure_encoded_size;
 use heronfs_proto::index::{Entry, MAX_BATCH_LENGTH, MAX_REQUEST_BYTES, Mutation};
 use heronfs_proto::path::RemotePath;
 use tokio_util::task::AbortOnDropHandle;
@@ -142,7 +142,7 @@ impl Client {
                     continue;
                 }
             };
-            let item_bytes = encode(&item.mutation).len();
+            let item_bytes = measure_encoded_size(&item.mutation);
             batch_bytes += item_bytes;
             match batches.last_mut() {
                 Some(batch)

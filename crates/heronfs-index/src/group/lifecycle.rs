@@ -6,7 +6,6 @@
 use std::time::Duration;
 
 use heronfs_namespace::{Command, Operation};
-use heronfs_proto::FeatureLevel;
 use heronfs_proto::codec::encode;
 use heronfs_proto::consensus::{
     Configuration, Generation, GroupResponse, LogEntry, LogPosition, MemberState, MessageBody,
@@ -231,17 +230,14 @@ impl Group {
         if forced_by.is_some() {
             // The epoch precedes the configuration, so that every leader of the generation has it.
             let epoch = context.host.random.random_range(1..u64::MAX);
-            let operation = if context.host.feature_level >= FeatureLevel::LEVEL_2 {
-                let mut superseded_epochs = conflicting_epochs;
-                superseded_epochs.extend(self.idle_store.epochs());
-                Operation::Level2StartEpoch { epoch, superseded_epochs }
-            } else {
-                Operation::StartEpoch(epoch)
-            };
+            let mut superseded_epochs = conflicting_epochs;
+            superseded_epochs.extend(self.idle_store.epochs());
+            let operation = Operation::StartEpoch { epoch, superseded_epochs };
             // The clock of one peer may be wrong, so the command repeats an earlier time.
             let transaction = context.host.database.begin_read()?;
             let time = self.idle_store.get_namespace().get_time(&transaction)?;
-            let data = encode(&Command { time, operation }).into();
+            let rules = context.host.feature_level.into();
+            let data = Command { time, elapsed: None, rules, operation }.encode().into();
             entries.push(LogEntry { term, is_configuration: false, data });
             configuration = Configuration {
                 position: LogPosition { term, index: first_index + 1 },

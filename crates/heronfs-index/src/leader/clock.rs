@@ -172,16 +172,11 @@ impl Clock {
         context: &Context,
         request: Option<(Identity, IndexRequest)>,
     ) -> Command {
-        let elapsed = self.elapsed;
-        let operation = match (request, context.host.feature_level >= FeatureLevel::LEVEL_2) {
-            (Some((identity, request)), true) => {
-                Operation::Level2Request { elapsed, identity, request }
-            }
-            (Some((identity, request)), false) => Operation::Request { identity, request },
-            (None, true) => Operation::Level2Maintain { elapsed },
-            (None, false) => Operation::Maintain,
-        };
-        Command { time: self.time.expect("the leader has applied an entry of its term"), operation }
+        let operation = request.map_or(Operation::Maintain, |(identity, request)| {
+            Operation::Request { identity, request }
+        });
+        let time = self.time.expect("the leader has applied an entry of its term");
+        Command::new(time, self.elapsed, context.host.feature_level.into(), operation)
     }
 
     /// Proposes the last result of [`Self::build_command`], and returns its index.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use heronfs_namespace::validate_request;
 use heronfs_proto::consensus::{MIN_VOTER_COUNT, MessageBody};
 use heronfs_proto::index::{IndexError, IndexRequest, IndexResponse};
-use heronfs_proto::{BootTime, Identity};
+use heronfs_proto::{BootTime, FeatureLevel, Identity};
 
 use super::clock::Clock;
 use super::directory_leases::{DirectoryLeases, NameChange, list_name_changes};
@@ -108,6 +108,11 @@ impl Proposals {
     ) {
         if self.queued.len() >= MAX_QUEUE_LENGTH {
             let reason = format!("the leader has {MAX_QUEUE_LENGTH} queued requests");
+            return origin.reply(context, IndexError::Refused(reason).into());
+        }
+        let required_level = FeatureLevel::get_required_by(&request);
+        if required_level > context.host.feature_level {
+            let reason = format!("the leader has not learned of feature level {required_level}");
             return origin.reply(context, IndexError::Refused(reason).into());
         }
         let queued_at = context.now;

@@ -1,6 +1,7 @@
 //! Roles, grants and the root group.
 
 use heronfs_namespace::Genesis;
+use heronfs_namespace::{Operation, ReplayRules};
 use heronfs_proto::index::*;
 use heronfs_proto::path::Name;
 use heronfs_proto::{Access, Role, VolumeId};
@@ -80,10 +81,7 @@ fn duplicate_of_a_denied_write_stays_denied_after_a_grant() {
         request_id,
         mutations: vec![build_commit("file", Content::default())],
     };
-    let operation = heronfs_namespace::Operation::Request {
-        identity: build_identity(Role::User, "analyst"),
-        request,
-    };
+    let operation = Operation::Request { identity: build_identity(Role::User, "analyst"), request };
     let denial = group.apply_operation(operation.clone());
     group.apply_mutation(build_grant("analyst", Access::Write)).unwrap();
     assert_eq!(group.apply_operation(operation), denial);
@@ -158,9 +156,8 @@ fn root_group_lists_a_volume_only_to_its_latest_users() {
     ];
     let request = IndexRequest::Mutate { request_id: root.create_request_id(), mutations };
     let admin = root.identity.clone();
-    let creation =
-        heronfs_namespace::Operation::Format2Request { identity: admin.clone(), request };
-    root.apply_operation(creation).unwrap();
+    let creation = Operation::Request { identity: admin.clone(), request };
+    root.apply_command(&root.build_command(ReplayRules::FORMAT_2, creation)).unwrap();
     assert_eq!(
         root.run_query(Query::ListVolumesWithUnknownUsers),
         Ok(Reply::VolumeIds(vec![volume_id]))

@@ -97,7 +97,7 @@ fn new_epoch_suspends_reclaim_and_reuses_no_identifier() {
     lost.begin_upload();
     let lost_entry = lost.put_file("file", 1).unwrap();
 
-    group.apply_operation(Operation::StartEpoch(99)).unwrap();
+    group.start_epoch(99, &[]);
     let entry = group.put_file("file", 1).unwrap();
     assert!(entry.version > lost_entry.version);
     assert_eq!(entry.blobs[0].blob_id.epoch, 99);
@@ -249,11 +249,11 @@ fn blob_of_a_lost_write_is_reclaimed_after_the_recovery_is_confirmed() {
         [&mut lost, &mut group].map(|it| it.put_file("kept", 1).unwrap().blobs[0].blob_id);
     let mut blob_ids = vec![kept_id, lost.put_file("lost", 1).unwrap().blobs[0].blob_id];
     for epoch in [7, 8] {
-        lost.apply_operation(Operation::StartEpoch(epoch)).unwrap();
+        lost.start_epoch(epoch, &[]);
         blob_ids.push(lost.put_file("lost", 1).unwrap().blobs[0].blob_id);
     }
     let superseded_epochs = [0, 7].into();
-    group.apply_operation(Operation::Level2StartEpoch { epoch: 99, superseded_epochs }).unwrap();
+    group.apply_operation(Operation::StartEpoch { epoch: 99, superseded_epochs }).unwrap();
     let list_statuses =
         |group: &Group| Vec::from_iter(blob_ids.iter().map(|id| group.get_blob_status(*id)));
     use BlobStatus::{Dead, Live, Unknown};
@@ -268,7 +268,7 @@ fn blob_of_a_lost_write_is_reclaimed_after_the_recovery_is_confirmed() {
 fn blob_of_a_lost_write_is_reclaimed_after_a_recovery_before_finalization() {
     let (mut lost, mut group) = (Group::create_volume(), Group::create_volume());
     let blob_id = lost.put_file("file", 1).unwrap().blobs[0].blob_id;
-    group.apply_operation(Operation::StartEpoch(99)).unwrap();
+    group.start_epoch(99, &[]);
     group.apply_mutation(Mutation::ConfirmRecovery).unwrap();
     assert_eq!(group.get_blob_status(blob_id), BlobStatus::Dead, "the blob is never reclaimed");
 }

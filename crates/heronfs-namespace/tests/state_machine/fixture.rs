@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use heronfs_namespace::{Command, Genesis, Namespace, Operation};
+use heronfs_namespace::{Command, Genesis, Namespace, Operation, ReplayRules};
 use heronfs_proto::index::*;
 use heronfs_proto::path::VolumePath;
 use heronfs_proto::{
@@ -93,25 +93,31 @@ impl Group {
         Self::initialize(database, &Genesis::Volume { name, volume_id, chunk_size: ChunkSize::MIN })
     }
 
+    /// Applies `operation` as a voter does, after its encoding for the log.
     pub fn apply_operation(&self, operation: Operation) -> Result<Reply, IndexError> {
+        let payload = self.build_command(self.feature_level.into(), operation).encode();
+        self.apply_command(&Command::decode(&payload).unwrap())
+    }
+
+    pub fn apply_command(&self, command: &Command) -> Result<Reply, IndexError> {
         let transaction = self.database.begin_write().unwrap();
-        let response = self.namespace.apply(&transaction, &Command { time: self.now, operation });
+        let response = self.namespace.apply(&transaction, command);
         transaction.commit().unwrap();
         response.unwrap().result
     }
 
     pub fn apply_request(&self, request: IndexRequest) -> Result<Reply, IndexError> {
-        let identity = self.identity.clone();
-        self.apply_operation(match self.measure_elapsed_time() {
-            Some(elapsed) => Operation::Level2Request { elapsed, identity, request },
-            None => Operation::Request { identity, request },
-        })
+        self.apply_operation(Operation::Request { identity: self.identity.clone(), request })
     }
 
-    /// Returns the time since the last command, if commands carry that.
-    fn measure_elapsed_time(&self) -> Option<Duration> {
+    pub fn start_epoch(&self, epoch: u64, superseded_epochs: &[u64]) {
+        let superseded_epochs = superseded_epochs.iter().copied().collect();
+        self.apply_operation(Operation::StartEpoch { epoch, superseded_epochs }).unwrap();
+    }
+
+    pub fn build_command(&self, rules: ReplayRules, operation: Operation) -> Command {
         let last_time = self.namespace.get_time(&self.database.begin_read().unwrap()).unwrap();
-        (self.feature_level >= FeatureLevel::LEVEL_2).then(|| self.now.measure_since(last_time))
+        Command::new(self.now, self.now.measure_since(last_time), rules, operation)
     }
 
     fn get_response(&self, query: &Query) -> IndexResponse {
@@ -212,10 +218,8 @@ impl Group {
     /// Proposes maintenance as a leader does.
     pub fn run_maintenance(&self) {
         loop {
-            let operation = (self.measure_elapsed_time())
-                .map_or(Operation::Maintain, |elapsed| Operation::Level2Maintain { elapsed });
-            let (transaction, time) = (self.database.begin_read().unwrap(), self.now);
-            let command = Command { time, operation };
+            let command = self.build_command(self.feature_level.into(), Operation::Maintain);
+            let transaction = self.database.begin_read().unwrap();
             if !self.namespace.is_maintenance_due(&transaction, &command).unwrap() {
                 return;
             }

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use heronfs_namespace::Operation;
 use heronfs_proto::index::LockMode::{Exclusive, Shared, Upgrading};
 use heronfs_proto::index::*;
 use heronfs_proto::{Access, Role};
@@ -199,7 +198,7 @@ fn step_of_the_wall_clock_does_not_end_a_live_lease() {
 #[test]
 fn forced_recovery_ends_every_session() {
     let (group, [lock_id]) = create_group();
-    group.apply_operation(Operation::StartEpoch(7)).unwrap();
+    group.start_epoch(7, &[]);
     assert_eq!(renew_session(&group, lock_id), Err(IndexError::LockLost));
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use heronfs_namespace::Operation;
+use heronfs_namespace::{Operation, ReplayRules};
 use heronfs_proto::Role;
 use heronfs_proto::codec::encode;
 use heronfs_proto::index::*;
@@ -169,7 +169,8 @@ fn format_2_request_stores_an_entry_without_a_history() {
     ];
     let request = IndexRequest::Mutate { request_id: group.create_request_id(), mutations };
     let identity = group.identity.clone();
-    group.apply_operation(Operation::Format2Request { identity, request }).unwrap();
+    let operation = Operation::Request { identity, request };
+    group.apply_command(&group.build_command(ReplayRules::FORMAT_2, operation)).unwrap();
     assert_eq!(group.get_entry("b/file").unwrap().history, NodeHistory::Created);
     assert_eq!(group.get_entry("").unwrap().history, NodeHistory::Created);
 }

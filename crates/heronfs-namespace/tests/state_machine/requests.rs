@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use heronfs_namespace::Operation;
 use heronfs_proto::index::*;
 
 use crate::fixture::*;
@@ -82,7 +81,7 @@ fn retry_after_its_outcome_was_discarded_is_not_applied_again() {
 fn request_from_before_a_forced_recovery_has_an_unknown_outcome() {
     let mut group = Group::create_volume();
     let request_id = group.create_request_id();
-    group.apply_operation(Operation::StartEpoch(5)).unwrap();
+    group.start_epoch(5, &[]);
     assert_eq!(
         group.apply_request(IndexRequest::Abort(request_id)),
         Err(IndexError::RequestExpired)

@@ -1,8 +1,9 @@
 //! Snapshots, slots and checksums.
 
-use heronfs_namespace::{Namespace, StorageError};
-use heronfs_proto::RingKey;
+use heronfs_namespace::{Command, Namespace, Operation, StorageError};
+use heronfs_proto::codec::DecodeError;
 use heronfs_proto::index::*;
+use heronfs_proto::{FeatureLevel, RingKey};
 use redb::{ReadableDatabase, ReadableTable, TableDefinition, TableHandle};
 
 use crate::fixture::*;
@@ -83,4 +84,32 @@ fn corrupt_record_is_an_error_and_never_an_answer() {
         Err(StorageError::Decode(_))
     ));
     assert!(group.namespace.export_page(&transaction, &[], usize::MAX).is_err());
+}
+
+/// Returns the highest format version of a record. Release 0.2.0 reads versions up to 3.
+pub fn get_max_record_version(group: &Group) -> u8 {
+    let definition = TableDefinition::<&[u8], &[u8]>::new(group.namespace.table_name());
+    let table = group.database.begin_read().unwrap().open_table(definition).unwrap();
+    table.iter().unwrap().map(|record| record.unwrap().1.value()[0]).max().unwrap()
+}
+
+#[test]
+fn records_keep_their_format_until_a_command_of_level_3_and_its_rules_then_stay() {
+    let mut group = Group::create_volume();
+    group.feature_level = FeatureLevel::LEVEL_2;
+    let entry = group.put_file("a/file", CHUNK_BYTES).unwrap();
+    assert_eq!(get_max_record_version(&group), 3);
+    for level in [FeatureLevel::LEVEL_3, FeatureLevel::LEVEL_2] {
+        group.feature_level = level;
+        group.put_file("other", 0).unwrap();
+        assert_eq!(get_max_record_version(&group), 4);
+        assert_eq!(group.get_entry("a/file").unwrap(), entry);
+    }
+}
+
+#[test]
+fn command_with_the_rules_of_a_later_release_does_not_decode() {
+    let rules = FeatureLevel(FeatureLevel::MAX.0 + 1).into();
+    let payload = Group::create_volume().build_command(rules, Operation::Maintain).encode();
+    assert!(matches!(Command::decode(&payload), Err(DecodeError::UnsupportedLevel(_))));
 }

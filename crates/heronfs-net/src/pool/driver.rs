@@ -12,6 +12,7 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 
+use super::feature_levels::detach_required_level;
 use super::link::{Link, Responder};
 use super::wire::{Frame, FrameReader, UnknownFrame, encode_levels_fragment};
 use super::{ControlEvent, PoolState};
@@ -208,13 +209,16 @@ impl LinkDriver {
                     let cause = format!("unexpected peer message from role {:?}", remote.role);
                     return Err(io::Error::new(io::ErrorKind::InvalidData, cause));
                 }
-                Frame::Request { call_id, mut request } => {
+                Frame::Request { call_id, request } => {
+                    let (required_level, mut request) = detach_required_level(request);
                     let timeout = request.get_timeout_mut().copied();
                     let Some(responder) = Responder::new(self.link.clone(), call_id, timeout)
                     else {
                         continue;
                     };
-                    if let Some(response) = network.answer_by_feature_level(remote, &request) {
+                    if let Some(response) =
+                        network.answer_by_feature_level(remote, &request, required_level)
+                    {
                         responder.reply(response);
                         continue;
                     }

@@ -9,6 +9,28 @@ use tokio::sync::watch;
 
 use crate::network::Network;
 
+/// Makes `request` a [`Request::IndexAtLevel`] if it needs a level above 2.
+pub(super) fn attach_required_level(request: Request) -> Request {
+    let Request::Index { group, request, timeout } = request else { return request };
+    match FeatureLevel::get_required_by(&request) {
+        level if level > FeatureLevel::LEVEL_2 => {
+            Request::IndexAtLevel(level, group, request, timeout)
+        }
+        _ => Request::Index { group, request, timeout },
+    }
+}
+
+/// Reverts [`attach_required_level`], and returns the level that `request` needs.
+pub(super) fn detach_required_level(request: Request) -> (FeatureLevel, Request) {
+    let (stated_level, group, request, timeout) = match request {
+        Request::Index { group, request, timeout } => (FeatureLevel::MIN, group, request, timeout),
+        Request::IndexAtLevel(level, group, request, timeout) => (level, group, request, timeout),
+        request => return (FeatureLevel::MIN, request),
+    };
+    let level = FeatureLevel::get_required_by(&request).max(stated_level);
+    (level, Request::Index { group, request, timeout })
+}
+
 impl Network {
     /// Returns the highest level that this process knows to be finalized. It exceeds
     /// [`FeatureLevel::MAX`] if this release is too old for the cluster.
@@ -38,13 +60,10 @@ impl Network {
         &self,
         caller: &Identity,
         request: &Request,
+        required_level: FeatureLevel,
     ) -> Option<Response> {
         Some(match request {
-            Request::Index { request, .. } => {
-                let required_level = FeatureLevel::get_required_by(request);
-                if required_level <= self.get_feature_level() {
-                    return None;
-                }
+            _ if required_level > self.get_announced_levels().finalized => {
                 Response::Denied(format!(
                     "the request needs feature level {required_level}; an administrator must run \
                      `heronfs upgrade finalize`"

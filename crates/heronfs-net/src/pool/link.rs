@@ -12,6 +12,7 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
 use super::call_window::CallWindows;
+use super::feature_levels::attach_required_level;
 use super::wire::{EncodedFrame, Frame, SendError, SendQueue};
 
 /// The limit on unanswered requests from one connection. Further calls fail at once.
@@ -109,7 +110,7 @@ impl Link {
     }
 
     fn send_request(&self, call_id: u64, request: Request) -> Result<(), CallError> {
-        (Frame::Request { call_id, request }.encode())
+        (Frame::Request { call_id, request: attach_required_level(request) }.encode())
             .and_then(|frame| self.queue_frame(frame))
             .map_err(|error| CallError::Unreachable(error.to_string()))
     }

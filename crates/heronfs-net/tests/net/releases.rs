@@ -1,10 +1,12 @@
 //! Connections with a later or an earlier release, which these tests imitate with other types.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use heronfs_net::{Connection, ConnectionKind, ControlEvent, ControlPool, Network};
 use heronfs_proto::codec::{decode_message, encode_message};
 use heronfs_proto::control::{CallError, PeerMessage, Request, Response, VoterRegistration};
+use heronfs_proto::index::{IndexRequest, Query};
 use heronfs_proto::{FeatureLevel, FeatureLevels, RingKey};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -145,4 +147,26 @@ async fn user_cannot_raise_the_level_and_an_administrator_only_to_a_supported_on
     write_frame(&mut connection, Frame::<()>::Levels(levels)).await;
     assert!(await_with_timeout(connection.read_u8()).await.is_err());
     assert_eq!(peer.pool.network().get_feature_level(), FeatureLevel::MIN);
+}
+
+#[tokio::test]
+async fn index_request_reaches_the_peer_only_if_its_stated_level_is_finalized() {
+    let cluster = Cluster::new();
+    let mut peer = TestPeer::start(cluster.create_peer());
+    let (pool, _) = ControlPool::new(cluster.create_user("analyst"));
+    let (group, request) = (RingKey(1), IndexRequest::from_query(Query::GetSequence));
+    let (contact, timeout) = (peer.contact, Duration::from_secs(60));
+    let call_at_level =
+        |level| pool.call(contact, Request::IndexAtLevel(level, group, request.clone(), timeout));
+    assert!(matches!(call_at_level(FeatureLevel::MAX).await, Ok(Response::Denied(_))));
+    peer.pool.network().raise_feature_level(FeatureLevel::MAX);
+    let next_level = FeatureLevel(FeatureLevel::MAX.0 + 1);
+    assert!(matches!(call_at_level(next_level).await, Ok(Response::Denied(_))));
+    tokio::select! {
+        response = call_at_level(FeatureLevel::MAX) => panic!("{response:?}"),
+        event = peer.receive_event() => assert!(matches!(
+            event,
+            ControlEvent::Request { request: Request::Index { .. }, .. }
+        )),
+    }
 }

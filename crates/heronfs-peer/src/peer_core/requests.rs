@@ -19,6 +19,7 @@ fn requires_admin(request: &Request) -> bool {
         | Request::Resolve(_)
         | Request::Forward(_)
         | Request::Index { .. }
+        | Request::IndexAtLevel(..)
         | Request::RelayQuery(_)
         | Request::RelayConfirmation(..)
         | Request::DelegatedQuery { .. }
@@ -76,6 +77,7 @@ impl PeerCore {
             }
             Request::ListRevocations { .. }
             | Request::AddRevocations(_)
+            | Request::IndexAtLevel(..)
             | Request::GetFeatureLevels
             | Request::RaiseFeatureLevel(_) => {
                 Response::Failed("the transport answers this request".to_owned())

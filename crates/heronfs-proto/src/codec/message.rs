@@ -3,44 +3,21 @@
 //! Each struct and struct variant states its field count and its length. A decoder therefore skips
 //! the fields after those that it knows, and gives missing ones their `#[serde(default)]`.
 
-use std::cell::Cell;
-
 use bytes::Bytes;
 use postbag::cfg::{Slim, Version};
 use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use super::DecodeError;
+use super::format::Format;
 
-const FORMAT: Slim = Slim::new().with_version(Version::Postbag1).with_header(false);
-
-thread_local! {
-    /// Whether this thread is in [`encode_message_into`] or [`decode_message`]. serde has no other
-    /// way to tell a type which binary format it is used with.
-    static IS_MESSAGE_FORMAT: Cell<bool> = const { Cell::new(false) };
-}
-
-/// Sets [`IS_MESSAGE_FORMAT`] until it is dropped.
-struct MessageFormatGuard {
-    previous_value: bool,
-}
-
-impl MessageFormatGuard {
-    fn new() -> Self {
-        Self { previous_value: IS_MESSAGE_FORMAT.replace(true) }
-    }
-}
-
-impl Drop for MessageFormatGuard {
-    fn drop(&mut self) {
-        IS_MESSAGE_FORMAT.set(self.previous_value);
-    }
-}
+pub(super) const POSTBAG_FORMAT: Slim =
+    Slim::new().with_version(Version::Postbag1).with_header(false);
 
 /// Appends the wire encoding of `message` to `buffer`.
 pub fn encode_message_into<T: Serialize + ?Sized>(message: &T, buffer: &mut Vec<u8>) {
-    let _guard = MessageFormatGuard::new();
-    postbag::serialize(FORMAT, buffer, message).expect("encoding into a Vec cannot fail");
+    let _guard = Format::Message.enter();
+    postbag::serialize(POSTBAG_FORMAT, buffer, message).expect("encoding into a Vec cannot fail");
 }
 
 /// Returns the wire encoding of `message`.
@@ -52,8 +29,8 @@ pub fn encode_message<T: Serialize + ?Sized>(message: &T) -> Vec<u8> {
 
 /// Decodes a message of this or any other release. An unknown enum variant is an error.
 pub fn decode_message<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
-    let _guard = MessageFormatGuard::new();
-    Ok(postbag::from_slice(FORMAT, bytes)?)
+    let _guard = Format::Message.enter();
+    Ok(postbag::from_slice(POSTBAG_FORMAT, bytes)?)
 }
 
 /// Returns whether `bytes` starts with the index of a variant that the enum `T` does not have.
@@ -75,15 +52,15 @@ fn deserialize_byte_string<'de, D: Deserializer<'de>, const LENGTH: usize>(
     (*bytes).try_into().map_err(build_error)
 }
 
-/// Encodes a hash as one byte string in a message, which is about 10 times as fast as 32 separate
+/// Encodes a hash as one byte string in postbag, which is about 10 times as fast as 32 separate
 /// elements, and as a plain array in every other format.
 pub(crate) mod hash_bytes {
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-    use super::{IS_MESSAGE_FORMAT, deserialize_byte_string};
+    use super::{Format, deserialize_byte_string};
 
     pub fn serialize<S: Serializer>(hash: &[u8; 32], serializer: S) -> Result<S::Ok, S::Error> {
-        if IS_MESSAGE_FORMAT.get() {
+        if Format::get_current().is_postbag() {
             serializer.serialize_bytes(hash)
         } else {
             hash.serialize(serializer)
@@ -91,22 +68,22 @@ pub(crate) mod hash_bytes {
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<[u8; 32], D::Error> {
-        if !IS_MESSAGE_FORMAT.get() {
+        if !Format::get_current().is_postbag() {
             return Deserialize::deserialize(deserializer);
         }
         deserialize_byte_string(deserializer)
     }
 }
 
-/// Encodes a random ID as one byte string in a message, and as an integer in every other format.
+/// Encodes a random ID as one byte string in postbag, and as an integer in every other format.
 /// postbag reads each of a varint's 19 bytes through every enclosing struct.
 pub(crate) mod id_bytes {
     use serde::{Deserialize, Deserializer, Serializer};
 
-    use super::{IS_MESSAGE_FORMAT, deserialize_byte_string};
+    use super::{Format, deserialize_byte_string};
 
     pub fn serialize<S: Serializer>(id: &u128, serializer: S) -> Result<S::Ok, S::Error> {
-        if IS_MESSAGE_FORMAT.get() {
+        if Format::get_current().is_postbag() {
             serializer.serialize_bytes(&id.to_be_bytes())
         } else {
             serializer.serialize_u128(*id)
@@ -114,7 +91,7 @@ pub(crate) mod id_bytes {
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u128, D::Error> {
-        if !IS_MESSAGE_FORMAT.get() {
+        if !Format::get_current().is_postbag() {
             return Deserialize::deserialize(deserializer);
         }
         deserialize_byte_string(deserializer).map(u128::from_be_bytes)

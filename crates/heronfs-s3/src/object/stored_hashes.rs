@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use heronfs_client::{Client, OpenOptions};
-use heronfs_proto::codec::encode;
+use heronfs_proto::codec::Encoded;
 use heronfs_proto::hash_tree::hash_content;
 use heronfs_proto::index::Entry;
 use heronfs_proto::path::RemotePath;
@@ -60,7 +60,7 @@ fn start_hashing(
     path: &RemotePath,
     entry: &Entry,
 ) -> Option<(Instant, SharedDigests)> {
-    let key = hash_content(&encode(&(&entry.blobs, &entry.kind))).0;
+    let key = hash_content(&Encoded::from_value(&(&entry.blobs, &entry.kind)).bytes).0;
     let mut cache = CACHE.lock();
     if let Some(cached) = cache.get(&key) {
         return Some(cached.clone());
