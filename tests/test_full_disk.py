@@ -75,3 +75,22 @@ def test_revocation_on_a_full_file_system_is_reported_and_stored_later(small_dir
             lambda: len(list(small_directory.glob("peers/*/data/revocations"))) == 3,
             "every peer stores the revocation",
         )
+
+
+def test_mount_reports_the_space_of_the_cluster_and_its_end(small_directory, tmp_path_factory):
+    mount_point = tmp_path_factory.mktemp("mount")
+    options = ("--cache-dir", tmp_path_factory.mktemp("cache"), "--timeout", "5s")
+    with (
+        start_cluster(small_directory, peer_count=3) as cluster,
+        cluster.start_mount(mount_point, *options),
+    ):
+
+        def get_free_bytes() -> int:
+            status = os.statvfs(mount_point / "data")
+            return status.f_bavail * status.f_frsize
+
+        assert 0 < get_free_bytes() < 256 * MIB
+        fill_file_system(small_directory / "filler")
+        wait_until(lambda: get_free_bytes() == 0, "no free space")
+        with expect_errno(errno.ENOSPC):
+            (mount_point / "data/file").write_bytes(bytes(MIB))

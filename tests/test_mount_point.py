@@ -1,6 +1,8 @@
-"""Two daemons and one mount point."""
+"""Several daemons on one host."""
 
 import subprocess
+
+import pytest
 
 from local_cluster import TIMEOUT_S, wait_until
 
@@ -38,3 +40,10 @@ def test_detached_daemon_leaves_the_mount_of_its_successor(cluster, tmp_path):
         finally:
             holder.kill()
             holder.wait()
+
+
+@pytest.mark.xfail(strict=True, reason="the kernel gives each mount its own device number")
+def test_move_to_the_same_path_on_another_mount_keeps_the_file(directory, second_directory):
+    directory.write_remote("file", b"content")
+    subprocess.run(["mv", directory / "file", second_directory / "file"], check=False)
+    assert directory.has_remote("file")

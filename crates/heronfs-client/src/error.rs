@@ -21,6 +21,9 @@ pub enum Error {
     /// There was no progress within the timeout. The text names the cause.
     #[error("unavailable: {0}")]
     Unavailable(String),
+    /// Too few of the peers that should store a chunk have space. The text names the last refusal.
+    #[error("unavailable: the cluster is full: {0}")]
+    ClusterFull(String),
     /// The index discarded an upload that had no keep-alive for too long. Upload the content again.
     #[error("unavailable: {}", IndexError::UploadExpired(*.0))]
     UploadExpired(BlobId),
@@ -70,6 +73,8 @@ pub enum ErrorKind {
     PermissionDenied,
     /// The volume's quota is exhausted.
     QuotaExceeded,
+    /// The peers have no space for the write, which had no effect.
+    NoSpace,
     /// The namespace is not in the state that the operation requires.
     Conflict,
     /// The version of an open file is no longer current.
@@ -98,6 +103,7 @@ impl Error {
             Self::Unavailable(_) | Self::UploadExpired(_) | Self::SpliceUnconfirmed(_) => {
                 ErrorKind::Unavailable
             }
+            Self::ClusterFull(_) => ErrorKind::NoSpace,
             Self::OutcomeUnknown(_) => ErrorKind::OutcomeUnknown,
             Self::Stale { .. } => ErrorKind::Stale,
             Self::Denied(_) => ErrorKind::PermissionDenied,
@@ -112,7 +118,7 @@ impl Error {
             ErrorKind::Other | ErrorKind::Stale => 1,
             ErrorKind::InvalidArgument => 2,
             ErrorKind::NotFound => 3,
-            ErrorKind::Unavailable => 4,
+            ErrorKind::Unavailable | ErrorKind::NoSpace => 4,
             ErrorKind::OutcomeUnknown => 5,
             ErrorKind::PermissionDenied | ErrorKind::QuotaExceeded => 6,
             ErrorKind::Conflict => 7,

@@ -58,6 +58,7 @@ mod admin;
 mod client;
 mod config;
 mod error;
+mod free_space;
 mod lock;
 mod namespace;
 mod progress;

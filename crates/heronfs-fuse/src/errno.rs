@@ -28,6 +28,7 @@ pub(crate) fn translate_error(error: impl Into<Error>) -> Errno {
         (_, ErrorKind::NotFound) => Errno::ENOENT,
         (_, ErrorKind::Stale) => Errno::ESTALE,
         (_, ErrorKind::PermissionDenied) => Errno::EACCES,
+        (_, ErrorKind::NoSpace) => Errno::ENOSPC,
         (_, ErrorKind::QuotaExceeded) => Errno::EDQUOT,
         (_, ErrorKind::Conflict | ErrorKind::InvalidArgument) => Errno::EINVAL,
         (_, ErrorKind::Unavailable | ErrorKind::OutcomeUnknown | ErrorKind::Other) => {

@@ -29,7 +29,9 @@ pub use config::{Policy, ReplicaConfig};
 pub use control::ReplicaControl;
 pub use heronfs_proto::replica::ReplicaMessage;
 pub use interface::{CopySummary, DeleteReason, ReplicaInput, ReplicaOutput, VerifyId};
-pub use plan::rank::{PeerClass, STABLE_UPTIME_PERCENT, accepts_uploads, rank_for_placement};
+pub use plan::rank::{
+    PeerClass, STABLE_UPTIME_PERCENT, accepts_uploads, get_upload_room_bytes, rank_for_placement,
+};
 
 /// The largest number of outstanding [`ReplicaOutput::Pull`]s.
 pub const MAX_ACTIVE_PULL_COUNT: usize = 16;

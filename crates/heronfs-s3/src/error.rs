@@ -23,7 +23,9 @@ pub(crate) fn convert_error(error: Error) -> S3Error {
         (_, ErrorKind::QuotaExceeded) => create_code("QuotaExceeded", StatusCode::FORBIDDEN),
         (_, ErrorKind::PermissionDenied) => (S3ErrorCode::AccessDenied, None),
         (_, ErrorKind::InvalidArgument) => (S3ErrorCode::InvalidArgument, None),
-        (_, ErrorKind::Unavailable | ErrorKind::Stale) => (S3ErrorCode::ServiceUnavailable, None),
+        (_, ErrorKind::Unavailable | ErrorKind::NoSpace | ErrorKind::Stale) => {
+            (S3ErrorCode::ServiceUnavailable, None)
+        }
         (_, ErrorKind::OutcomeUnknown | ErrorKind::Other) => (S3ErrorCode::InternalError, None),
     };
     let mut converted = S3Error::with_message(code, error.to_string());

@@ -223,7 +223,9 @@ async fn run_workload(
             result.inspect_err(|error| tracing::info!(%error, "an operation returned an error"));
         results.push(match result.map_err(|error| (error.kind(), error)) {
             Ok(()) | Err((ErrorKind::NotFound | ErrorKind::Conflict, _)) => true,
-            Err((ErrorKind::Unavailable | ErrorKind::OutcomeUnknown, _)) => false,
+            Err((ErrorKind::Unavailable | ErrorKind::NoSpace | ErrorKind::OutcomeUnknown, _)) => {
+                false
+            }
             Err((_, error)) => panic!("an operation failed with {error:?}"),
         });
         io.sleep(random.random_range(Duration::ZERO..max_interval)).await;

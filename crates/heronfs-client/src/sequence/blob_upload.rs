@@ -375,10 +375,13 @@ impl BlobUpload {
             self.finish(Err(error));
         } else if self.get_stall_deadline().is_some_and(|deadline| deadline <= now) {
             let cause = self.last_error.take().unwrap_or("no peer answered".to_owned());
-            self.finish(Err(Error::Unavailable(match self.full_since {
-                Some(_) => format!("the cluster is full: {cause}"),
-                None => format!("no chunk was stored in {:?}: {cause}", self.timeout),
-            })));
+            self.finish(Err(match self.full_since {
+                Some(_) => Error::ClusterFull(cause),
+                None => Error::Unavailable(format!(
+                    "no chunk was stored in {:?}: {cause}",
+                    self.timeout
+                )),
+            }));
         } else if self.is_input_complete
             && self.unstored_chunk_count == 0
             && self.hash_append.is_none()

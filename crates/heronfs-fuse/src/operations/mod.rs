@@ -88,6 +88,8 @@ pub(crate) struct FileSystem {
     volumes: Mutex<HashMap<Name, (BootTime, VolumeInfo)>>,
     /// The volumes that a lookup has found, so that the removal of a grant is reported as such.
     found_volumes: Mutex<HashSet<Name>>,
+    /// The last estimate of the cluster's free bytes, and the time until which it is used.
+    free_space: Mutex<(u64, BootTime)>,
     commits: TaskTracker,
     owner: EntryOwner,
     mounted_at: SystemTime,
@@ -139,6 +141,7 @@ impl FileSystem {
             expects_read: AtomicBool::new(false),
             volumes: Mutex::default(),
             found_volumes: Mutex::default(),
+            free_space: Mutex::default(),
             commits: TaskTracker::new(),
             owner: EntryOwner {
                 user_id: rustix::process::getuid().as_raw(),

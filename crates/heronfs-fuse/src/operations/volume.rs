@@ -14,31 +14,39 @@ use crate::inode::Inode;
 use crate::inode_table::ROOT_INODE;
 use crate::replies::Capacity;
 
-/// How long the usage of a volume, and the access to it, are reused.
+/// How long the usage of a volume, the access to it and the free space are reused.
 const VOLUME_INFO_LIFETIME: Duration = Duration::from_secs(2);
 /// A write does not need the index, so it waits at most this long for each answer about the quota.
 const QUOTA_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
-/// The free space that a volume without a quota reports: no peer knows the cluster's total.
-const UNLIMITED_FREE_BYTES: u64 = 1 << 50;
+/// `df` visits every mount, so it waits at most this long for an estimate of the free space.
+const FREE_SPACE_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl FileSystem {
     pub(crate) async fn get_capacity(&self, inode_number: u64) -> Result<Capacity> {
+        let free_bytes = Box::pin(self.estimate_free_bytes()).await;
         if inode_number == ROOT_INODE {
-            return Ok(Capacity {
-                used_bytes: 0,
-                free_bytes: UNLIMITED_FREE_BYTES,
-                entry_count: 0,
-            });
+            return Ok(Capacity { used_bytes: 0, free_bytes, entry_count: 0 });
         }
         let VolumeInfo { usage, quota_bytes, reserved_bytes, .. } =
             self.get_volume_info(&self.get_inode(inode_number)?.volume).await?;
         let used_bytes = usage.stored_bytes + reserved_bytes;
-        let subtract_usage = |quota_bytes: u64| quota_bytes.saturating_sub(used_bytes);
         Ok(Capacity {
             used_bytes,
-            free_bytes: quota_bytes.map_or(UNLIMITED_FREE_BYTES, subtract_usage),
+            free_bytes: free_bytes.min(quota_bytes.unwrap_or(u64::MAX).saturating_sub(used_bytes)),
             entry_count: usage.file_count + usage.directory_count,
         })
+    }
+
+    /// Returns the previous estimate, or 0, if no peer answers.
+    async fn estimate_free_bytes(&self) -> u64 {
+        let (previous_bytes, expiry) = *self.free_space.lock();
+        if BootTime::now() < expiry {
+            return previous_bytes;
+        }
+        let client = self.client.with_timeout(self.client.timeout().min(FREE_SPACE_TIMEOUT));
+        let free_bytes = client.estimate_free_bytes().await.unwrap_or(previous_bytes);
+        *self.free_space.lock() = (free_bytes, BootTime::now() + VOLUME_INFO_LIFETIME);
+        free_bytes
     }
 
     /// Lets an open for writing fail at once, and not at the close. The index has the last word.

@@ -41,6 +41,11 @@ pub(crate) fn get_free_bytes(peer: &PeerInfo) -> u64 {
     compute_share(peer.capacity_bytes, PULL_LIMIT_PERCENT).saturating_sub(peer.used_bytes)
 }
 
+/// Returns the bytes of new data that a peer whose chunks use `used_bytes` still stores.
+pub fn get_upload_room_bytes(used_bytes: u64, capacity_bytes: u64) -> u64 {
+    compute_share(capacity_bytes, OFFER_LIMIT_PERCENT).saturating_sub(used_bytes)
+}
+
 /// Returns whether a peer whose chunks use `used_bytes` of `capacity_bytes` stores new data.
 pub fn accepts_uploads(used_bytes: u64, capacity_bytes: u64) -> bool {
     PeerClass::from_usage(used_bytes, capacity_bytes) < PeerClass::AboveOfferLimit

@@ -127,9 +127,9 @@ fn is_fatal(error: &anyhow::Error) -> bool {
     if error.is::<UnavailableFile>() {
         return false;
     }
-    use ErrorKind::{OutcomeUnknown, PermissionDenied, QuotaExceeded, Unavailable};
+    use ErrorKind::{NoSpace, OutcomeUnknown, PermissionDenied, QuotaExceeded, Unavailable};
     let kind = error.downcast_ref().map(Error::kind);
     let local_kind = error.downcast_ref().map(io::Error::kind);
-    matches!(kind, Some(Unavailable | OutcomeUnknown | PermissionDenied | QuotaExceeded))
+    matches!(kind, Some(Unavailable | NoSpace | OutcomeUnknown | PermissionDenied | QuotaExceeded))
         || matches!(local_kind, Some(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded))
 }

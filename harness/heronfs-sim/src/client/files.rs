@@ -147,7 +147,9 @@ impl ClientIo {
             ) => self.history.reject_write(call),
             // The base of an edit is no longer retained.
             Error::Index(IndexError::NoSuchVersion { .. }) => self.history.refuse_write(call),
-            _ if error.kind() == ErrorKind::Unavailable => self.history.refuse_write(call),
+            _ if matches!(error.kind(), ErrorKind::Unavailable | ErrorKind::NoSpace) => {
+                self.history.refuse_write(call)
+            }
             _ => panic!("a write failed with {error:?}"),
         }
         error

@@ -75,7 +75,7 @@ fn cluster_at_capacity_refuses_writes_and_still_lists_reads_and_deletes() {
     }
     let error = cluster.put("refused", 1).unwrap_err();
     assert!(
-        error.kind() == ErrorKind::Unavailable && error.to_string().contains("free space"),
+        error.kind() == ErrorKind::NoSpace && error.to_string().contains("free space"),
         "{error}"
     );
     assert_eq!(cluster.list_names(), ["file"]);
