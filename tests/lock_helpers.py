@@ -113,32 +113,6 @@ class LockProcess(subprocess.Popen):
         return descriptor
 
 
-def check_close_ends_posix_locks(path: Path, other_path: Path, is_duplicated: bool) -> None:
-    """Close a read-only descriptor that was opened before the lock. Both paths name one file."""
-    with LockProcess() as holder, LockProcess() as other:
-        earlier, unrelated = (process.open_file(path, os.O_RDONLY) for process in (holder, other))
-        earlier = holder.run_call("dup", earlier) if is_duplicated else earlier
-        locked, descriptor = holder.open_file(path), other.open_file(other_path)
-        assert holder.run_call("set_lock", locked, "posix", "EX") is None
-        assert other.run_call("close", unrelated) is None
-        assert other.run_call("set_lock", descriptor, "posix", "EX") == "EAGAIN"
-        assert holder.run_call("close", earlier) is None
-        function = "set_lock" if path == other_path else "wait_for_lock"
-        assert other.run_call(function, descriptor, "posix", "EX") is None
-
-
-def check_ofd_cycle_waits(path: Path) -> None:
-    with LockProcess() as first, LockProcess() as second:
-        descriptors = [process.open_file(path) for process in (first, second)]
-        for start, process in enumerate((first, second)):
-            assert process.run_call("set_lock", descriptors[start], "ofd", "EX", start, 1) is None
-        for start, process in enumerate((first, second)):
-            process.start_call("wait_for_lock", descriptors[start], "ofd", "EX", 1 - start, 1)
-        assert not select.select([first.stdout, second.stdout], [], [], 30)[0]
-        first.kill()
-        assert second.receive_result() is None
-
-
 def run_local_call(name: str, *arguments: object) -> object:
     """Like `LockProcess.run_call`, in this process."""
     try:

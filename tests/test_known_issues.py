@@ -3,14 +3,11 @@
 import fcntl
 import os
 import subprocess
-import threading
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
-from pathlib import Path
 
 import pytest
 
-from local_cluster import start_cluster, wait_until
+from local_cluster import start_cluster
 from lock_helpers import LockProcess
 from mount_helpers import MIB, create_directory
 from s3_helpers import BUCKET, list_keys
@@ -74,32 +71,6 @@ def test_undelete_restores_a_tree_whose_removal_a_commit_overlapped(directory):
     directory.run("undelete", "tree", "-r")
     assert directory.has_remote("tree/output")
     check_equal(directory.has_remote("tree/first"), True)
-
-
-def test_close_ends_a_posix_lock_whose_thread_has_ended(directory):
-    directory.write_remote("file", b"a")
-    with LockProcess() as other, open(directory / "file", "rb") as earlier:
-        descriptor = other.open_file(directory / "file")
-        with open(directory / "file", "r+b") as locked:
-            with ThreadPoolExecutor(1) as pool:
-                task = Path(f"/proc/self/task/{pool.submit(threading.get_native_id).result()}")
-                pool.submit(fcntl.lockf, locked, fcntl.LOCK_EX).result()
-            wait_until(lambda: not task.exists(), "the end of the thread")
-            assert other.run_call("set_lock", descriptor, "posix", "EX") == "EAGAIN"
-            earlier.close()
-            check_equal(other.run_call("set_lock", descriptor, "posix", "EX"), None)
-
-
-@expect_failure(reason="`/proc` shows the same file at the descriptor's number")
-def test_close_ends_a_posix_lock_although_the_descriptor_number_is_reused(directory):
-    directory.write_remote("file", b"a")
-    with LockProcess() as holder, LockProcess() as other:
-        earlier = holder.open_file(directory / "file", os.O_RDONLY)
-        locked, descriptor = (process.open_file(directory / "file") for process in (holder, other))
-        assert holder.run_call("set_lock", locked, "posix", "EX") is None
-        # This closes `earlier` and reuses its number in one step.
-        assert holder.run_call("dup2", locked, earlier) == earlier
-        check_equal(other.run_call("set_lock", descriptor, "posix", "EX"), None)
 
 
 @expect_failure(reason="Linux does not advance the position")

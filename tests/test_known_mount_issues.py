@@ -20,7 +20,6 @@ from mount_helpers import (
     run_asynchronous_io,
 )
 from test_known_issues import check_equal, expect_failure
-from test_mount_asynchronous_io import hidden_system_call  # noqa: F401
 from test_mount_pinned_pages import CONTENT, prepare_read, start_read
 from test_mount_replaced_files import send_bytes
 
@@ -155,10 +154,7 @@ def test_path_below_a_moved_directory_is_found_during_an_unrelated_rename(tmp_pa
 
 
 @expect_failure(reason="the repeat of a revalidation is taken for a restarted rename")
-@pytest.mark.usefixtures("hidden_system_call")
-def test_moved_directory_that_a_hidden_caller_has_renamed_can_be_listed(
-    directory, second_directory
-):
+def test_moved_directory_that_was_just_renamed_can_be_listed(directory, second_directory):
     (directory / "live").mkdir()
     with ExitStack() as stack:
         live, top = (os.open(directory / name, os.O_PATH) for name in ("live", "."))

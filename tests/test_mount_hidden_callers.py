@@ -6,7 +6,7 @@ import subprocess
 import pytest
 
 from local_cluster import pause_processes, wait_until
-from lock_helpers import LockProcess, check_close_ends_posix_locks, check_ofd_cycle_waits
+from lock_helpers import LockProcess
 from mount_helpers import LEASE_BOUND_S, append_bytes, create_directory, wait_for_request
 
 
@@ -54,17 +54,6 @@ def test_fatal_signal_ends_the_wait_for_the_cluster(cluster, directory):
                 caller.wait(2)
             except subprocess.TimeoutExpired:
                 pytest.fail("the killed caller still waits")
-
-
-@pytest.mark.xfail(strict=True, reason="FUSE does not tell an OFD lock from a POSIX lock")
-def test_cycle_of_ofd_locks_gets_no_edeadlk(directory):
-    check_ofd_cycle_waits(directory / "file")
-
-
-@pytest.mark.xfail(strict=True, reason="a read-only descriptor of an unlocked file gets no flush")
-def test_close_of_an_earlier_read_only_descriptor_ends_posix_locks(directory):
-    directory.write_remote("file", b"a")
-    check_close_ends_posix_locks(directory / "file", directory / "file", is_duplicated=False)
 
 
 @pytest.mark.xfail(strict=True, raises=OSError, reason="a failed AIO write sends the same request")

@@ -12,7 +12,8 @@ from contextlib import closing
 import pytest
 
 from local_cluster import wait_until
-from lock_helpers import LockProcess, run_local_call
+from lock_helpers import LOCK_KINDS, LockProcess, run_local_call
+from mount_helpers import append_bytes
 
 
 def connect_database(directory) -> closing:
@@ -69,7 +70,8 @@ def test_sqlite_connections_in_wal_mode_exclude_each_other(directory, second_dir
                 second.execute("begin immediate")
 
 
-@pytest.mark.parametrize("is_shortened", [False, pytest.param(True, marks=TWO_INODES)])
+@TWO_INODES
+@pytest.mark.parametrize("is_shortened", [False, True])
 def test_idle_sqlite_connections_in_wal_mode_continue_beside_a_new_one(
     directory, second_directory, is_shortened
 ):
@@ -122,12 +124,13 @@ def test_wal_index_is_refused_while_two_inodes_of_its_database_are_locked(direct
 
 
 @pytest.mark.parametrize("had_lock", [False, True])
-def test_lookup_does_not_move_an_untouched_mapping_to_a_replacement(directory, had_lock):
-    directory.write_remote("file", b"old")
+@pytest.mark.parametrize("header", [b"", b"SQLite format 3\0"])
+def test_lookup_does_not_move_an_untouched_mapping_to_a_replacement(directory, had_lock, header):
+    directory.write_remote("file", header + b"old")
     with open(directory / "file", "r+b", 0) as file, LockProcess() as reader:
         if had_lock:
             fcntl.flock(file, fcntl.LOCK_SH)
-        assert file.read(1) == b"o"
+        assert file.read(100) == header + b"old"
         if had_lock:
             fcntl.flock(file, fcntl.LOCK_UN)
         directory.write_remote("file", b"new")
@@ -145,7 +148,7 @@ def test_disjoint_ranges_of_one_mount_are_independent_after_a_remote_change(dire
         held = first.open_file(directory / "file")
         directory.write_remote("file", b"bb")
         descriptor = second.open_file(directory / "file")
-        assert first.run_call("set_lock", held, "posix", mode, 0, 1) is None
+        assert first.run_call("wait_for_lock", held, "posix", mode, 0, 1) is None
         assert first.run_call("pread", held, 1, 0) == b"b"
         for _ in range(2):
             assert second.run_call("set_lock", descriptor, "posix", "EX", 1, 1) is None
@@ -157,7 +160,7 @@ def test_disjoint_ranges_of_one_mount_are_independent_after_a_remote_change(dire
 def test_range_locks_through_two_inodes_lose_no_update(directory):
     with LockProcess() as first, LockProcess() as second:
         descriptors = open_two_inodes(directory, "file", first, second)
-        assert first.run_call("set_lock", descriptors[first], "posix", "EX", 0, 1) is None
+        assert first.run_call("wait_for_lock", descriptors[first], "posix", "EX", 0, 1) is None
         second.start_call("wait_for_lock", descriptors[second], "posix", "EX", 1, 1)
         second.has_result(0.5)
         assert first.run_call("pwrite", descriptors[first], b"1", 0) == 1
@@ -213,9 +216,6 @@ def test_nonblocking_lock_is_refused_if_an_empty_file_is_filled_just_after_its_o
         wait_until(lambda: any(is_refused() for _ in range(20)), "a commit during the call")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="a draft is local to its mount"
-)
 def test_length_from_before_a_delayed_lock_includes_earlier_writes(directory, second_directory):
     directory.write_remote("file", b"")
     with open(second_directory / "file", "r+b", 0) as held, open(directory / "file", "r+b") as file:
@@ -225,3 +225,46 @@ def test_length_from_before_a_delayed_lock_includes_earlier_writes(directory, se
         fcntl.flock(held, fcntl.LOCK_UN)
         if run_local_call("set_lock", file.fileno(), "flock", "EX") is None and length == 0:
             pytest.fail("HDF5 would initialize the file again")
+
+
+@pytest.mark.parametrize("kind", LOCK_KINDS)
+@pytest.mark.parametrize("change", ["edit", "append"])
+@pytest.mark.parametrize("is_reopened", [False, True])
+def test_nonblocking_lock_is_refused_once_after_an_unlocked_read_of_an_older_version(
+    directory, second_directory, kind, change, is_reopened
+):
+    directory.write_remote("file", b"old")
+    with LockProcess() as process:
+        descriptor = process.open_file(
+            directory / "file", os.O_RDONLY if is_reopened else os.O_RDWR
+        )
+        assert process.run_call("pread", descriptor, 9, 0) == b"old"
+        if is_reopened:
+            assert process.run_call("close", descriptor) is None
+        with open(second_directory / "file", "r+b" if change == "edit" else "ab") as file:
+            file.write(b"new")
+        if is_reopened:
+            descriptor = process.open_file(directory / "file")
+        results = [process.run_call("set_lock", descriptor, kind, "EX") for _ in range(2)]
+        assert results == ["EAGAIN", None]
+        assert process.run_call("pread", descriptor, 9, 0).endswith(b"new")
+
+
+@pytest.mark.parametrize("case", ["local write", "chmod", "other process", "shared lock", "log"])
+def test_nonblocking_lock_is_granted_unless_its_process_can_lose_an_update(
+    directory, second_directory, case
+):
+    path, remote_path = directory / "file", second_directory / "file"
+    directory.write_remote("file", b"old")
+    with LockProcess() as process, open(path, "rb"):
+        if case == "other process":
+            remote_path.write_bytes(b"new")
+        descriptor = process.open_file(
+            path, os.O_WRONLY | os.O_APPEND if case == "log" else os.O_RDWR
+        )
+        if case == "chmod":
+            remote_path.chmod(0o600)
+        elif case != "other process":
+            append_bytes(path if case == "local write" else remote_path, b"new")
+        mode = "SH" if case == "shared lock" else "EX"
+        assert process.run_call("set_lock", descriptor, "flock", mode) is None

@@ -286,7 +286,7 @@ impl Filesystem for Dispatcher {
         lock_owner: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
-        let caller = lock_owner.map(|lock_owner| Caller { thread_id: request.pid(), lock_owner });
+        let caller = Caller { thread_id: request.pid(), lock_owner };
         let origin = match write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
             true => WriteOrigin::Writeback,
             false => WriteOrigin::Call { flags: convert_flags(flags), caller },
@@ -347,8 +347,10 @@ impl Filesystem for Dispatcher {
         reply: ReplyEmpty,
     ) {
         let file = convert_handle(inode, handle);
-        let caller = Caller { thread_id: request.pid(), lock_owner };
-        self.dispatch_release(request, reply, async move |fs| fs.flush_file(file, caller).await);
+        let thread_id = request.pid();
+        self.dispatch_release(request, reply, async move |fs| {
+            fs.flush_file(file, thread_id, lock_owner).await
+        });
     }
 
     fn fsync(

@@ -60,14 +60,14 @@ pub(crate) struct Draft {
 pub(crate) struct Caller {
     /// 0 outside the daemon's PID namespace.
     pub thread_id: u32,
-    /// Identifies its descriptor table, which its threads share.
-    pub lock_owner: LockOwner,
+    /// Identifies its descriptor table, which its threads share. A write through the page cache has none.
+    pub lock_owner: Option<LockOwner>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum WriteOrigin {
     /// A system call. `flags` are the present ones of its descriptor, and its `RWF_SYNC`.
-    Call { flags: OFlags, caller: Option<Caller> },
+    Call { flags: OFlags, caller: Caller },
     /// The modified pages of a shared mapping.
     Writeback,
 }
@@ -89,7 +89,8 @@ impl Writer {
             process_ids.is_some_and(|(writer_id, caller_id)| writer_id != caller_id)
         };
         (self.caller.thread_id == caller.thread_id && caller.thread_id != 0)
-            || (self.caller.lock_owner == caller.lock_owner && !is_other_process())
+            || (self.caller.lock_owner.is_none_or(|it| Some(it) == caller.lock_owner)
+                && !is_other_process())
     }
 }
 

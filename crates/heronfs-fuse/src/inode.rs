@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use fuser::{Errno, LockOwner};
+use fuser::Errno;
 use heronfs_client::{Entry, File, Name, NameReservation, RemotePath, VersionId};
 use heronfs_proto::BootTime;
 use heronfs_proto::index::UnixTime;
@@ -16,7 +16,8 @@ use crate::errno::Result;
 use crate::inode_table::Location;
 use crate::kernel_cache::KernelCache;
 use crate::local_time::LocalTime;
-use crate::lock_table::{Holder, Lock};
+use crate::lock_table::Lock;
+use crate::operations::ObservedVersion;
 use crate::running_operations::RunningOperations;
 
 pub(crate) struct Inode {
@@ -45,6 +46,8 @@ pub(crate) struct InodeState {
     pub validated_at: BootTime,
     /// The time at which `entry` was set.
     received_at: BootTime,
+    /// The newest version whose content has not come from this inode's draft.
+    pub last_remote_version: VersionId,
     /// Where a new file will be committed.
     pub creation: Option<Creation>,
     pub draft: Option<Draft>,
@@ -91,6 +94,8 @@ pub(crate) struct Creation {
 pub(crate) struct Handle {
     /// The thread that called `open`, or 0 outside the daemon's PID namespace.
     pub opener_id: u32,
+    /// The process of that thread, or 0 if it is unknown.
+    pub process_id: u32,
     pub is_readable: bool,
     /// It can write, or its `open` created or truncated the file.
     pub is_writer: bool,
@@ -98,8 +103,8 @@ pub(crate) struct Handle {
     pub is_synchronous: bool,
     /// The kernel's length is at least this, unless bytes were replaced or removed since the `open`.
     pub min_kernel_length: Option<u64>,
-    /// The time of the reply to its `open` and the length then, unless the draft had writes.
-    pub opened_length: Option<(BootTime, u64)>,
+    /// The oldest version that its process can have seen, until its first lock request.
+    pub observed_version: Option<ObservedVersion>,
     /// [`InodeState::file`] with a read-ahead of its own.
     pub reader: Option<File>,
     /// It may have returned bytes that only the present draft has.
@@ -112,12 +117,8 @@ pub(crate) struct Handle {
     pub has_failed_write: bool,
     /// It has read, or has written at an offset.
     pub has_accessed: bool,
-    /// The descriptor table of the last such access that named one.
-    pub accessor: Option<LockOwner>,
     /// It reads through the page cache, or has loaded a page.
     pub uses_pages: bool,
-    /// It has read the header of a database as SQLite does, which takes a lock before any other access.
-    pub is_sqlite_connection: bool,
     pub lock_use: LockUse,
     /// Another handle's lock has moved the inode past a version that this one may have accessed.
     /// Its reads and edits fail until it is granted a lock too.
@@ -134,10 +135,6 @@ pub(crate) enum LockUse {
 }
 
 impl Handle {
-    pub(crate) fn record_access(&mut self, accessor: Option<LockOwner>) {
-        (self.has_accessed, self.accessor) = (true, accessor.or(self.accessor));
-    }
-
     pub(crate) fn record_lock_use(&mut self, lock_use: LockUse) {
         self.lock_use = self.lock_use.max(lock_use);
     }
@@ -166,6 +163,7 @@ impl Inode {
     ) -> Arc<Self> {
         let state = InodeState {
             changed: entry.changed(),
+            last_remote_version: entry.version,
             local_time: None,
             has_writer_seen_times: false,
             entry,
@@ -289,6 +287,13 @@ impl InodeState {
         (self.entry, self.validated_at, self.received_at) = (entry, validated_at, BootTime::now());
     }
 
+    /// Precedes the move to `entry`, which another client has committed.
+    pub(crate) fn record_remote_version(&mut self, entry: &Entry) {
+        if !self.is_identical_to(entry) {
+            self.last_remote_version = entry.version;
+        }
+    }
+
     /// Keeps `file` for the reads to come, if it is the known version.
     pub(crate) fn offer_file(&mut self, file: File) {
         let is_live = |present: &File| self.is_held || present.lease_expiry() > BootTime::now();
@@ -334,14 +339,15 @@ impl InodeState {
         Some(self.get_handle(handle_id)?).filter(|it| !it.refuses_reads()).ok_or(Errno::ESTALE)
     }
 
-    /// Returns the handle of `lock`, and for a POSIX lock the others that its process has accessed.
+    /// Returns the handle of `lock`, and for an `fcntl` lock the others that its process has opened.
     pub(crate) fn iter_covered_handles(
         &mut self,
         lock: &Lock,
     ) -> impl Iterator<Item = &mut Handle> {
-        self.handles.iter_mut().filter_map(|(&handle_id, handle)| {
-            let accessor = handle.accessor.map(|owner| Holder::Record(owner.0));
-            (handle_id == lock.handle_id || accessor == Some(lock.holder)).then_some(handle)
+        let covers_process = lock.holder.is_record() && lock.process_id != 0;
+        self.handles.iter_mut().filter_map(move |(&handle_id, handle)| {
+            let is_own = covers_process && handle.process_id == lock.process_id;
+            (handle_id == lock.handle_id || is_own).then_some(handle)
         })
     }
 
@@ -419,10 +425,6 @@ impl InodeState {
 
     pub(crate) fn has_readers(&self) -> bool {
         self.handles.values().any(|handle| handle.is_readable)
-    }
-
-    pub(crate) fn has_read_only_handle(&self) -> bool {
-        self.handles.values().any(|handle| !handle.is_writer)
     }
 
     pub(crate) fn has_writers(&self) -> bool {

@@ -15,7 +15,6 @@ mod inode;
 mod inode_table;
 mod interruption;
 mod kernel_cache;
-mod listed_entries;
 mod local_time;
 mod lock_requests;
 mod lock_table;

@@ -54,9 +54,8 @@ impl Dispatcher {
                 fs.unlock_range(inode_number, lock.holder, lock.range).await
             });
         }
-        let thread_id = request.pid();
         self.dispatch_lock(request, reply, is_blocking, async move |fs, interruption| {
-            fs.acquire_lock(inode_number, lock, thread_id, is_blocking, interruption).await
+            fs.acquire_lock(inode_number, lock, is_blocking, interruption).await
         });
     }
 }

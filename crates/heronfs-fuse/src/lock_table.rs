@@ -2,13 +2,10 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
-use std::sync::Arc;
 
 use heronfs_client::{LockMode, Name, NodeId, NodeLock};
 use indexmap::IndexMap;
 use rangemap::RangeMap;
-
-use crate::open_inodes::DescriptorSnapshot;
 
 #[cfg(test)]
 mod tests;
@@ -75,7 +72,7 @@ impl Lock {
 pub(crate) struct Waiter {
     pub target: LockTarget,
     pub lock: Lock,
-    /// It waits without a timeout, and not for an OFD lock, which any thread or process can release.
+    /// It waits for an `fcntl` lock without a timeout.
     pub can_deadlock: bool,
     /// It waits for other mounts to release their shared locks, while this mount keeps its own.
     pub is_upgrading: bool,
@@ -88,8 +85,6 @@ struct HeldRanges {
     process_id: u32,
     /// The index lock has expired, so they exclude only the processes of this mount.
     is_lost: bool,
-    /// The descriptors of the file that the holder of POSIX locks had at its last grant.
-    snapshot: Option<Arc<DescriptorSnapshot>>,
 }
 
 #[derive(Default)]
@@ -109,8 +104,10 @@ impl LockTable {
         self.files.get(target).is_some_and(|holders| holders.contains_key(&key))
     }
 
-    pub(crate) fn has_holder(&self, holder: Holder) -> bool {
-        self.files.values().flat_map(IndexMap::keys).any(|key| key.0 == holder)
+    /// Returns whether `process_id` has an `fcntl` lock on any file.
+    pub(crate) fn has_record_lock_of(&self, process_id: u32) -> bool {
+        let mut holders = self.files.values().flatten();
+        holders.any(|(key, held)| key.0.is_record() && held.process_id == process_id)
     }
 
     /// Lost locks count too.
@@ -201,26 +198,6 @@ impl LockTable {
             Some((file.clone(), mode == LockMode::Exclusive || is_upgrading))
         });
         files.collect()
-    }
-
-    /// Follows each [`Self::insert_lock`].
-    pub(crate) fn set_snapshot(
-        &mut self,
-        target: &LockTarget,
-        key: HolderKey,
-        snapshot: Option<Arc<DescriptorSnapshot>>,
-    ) {
-        if let Some(held) = self.files.get_mut(target).and_then(|it| it.get_mut(&key)) {
-            held.snapshot = snapshot;
-        }
-    }
-
-    pub(crate) fn list_snapshots(
-        &self,
-        target: &LockTarget,
-    ) -> Vec<(HolderKey, Arc<DescriptorSnapshot>)> {
-        let holders = self.iter_holders(target);
-        holders.filter_map(|(&key, held)| Some((key, held.snapshot.clone()?))).collect()
     }
 
     /// Grants `lock`, which has no conflict. It replaces what its holder had in that range.

@@ -16,37 +16,6 @@ pub(crate) const BLOCK_TIMEOUT: Duration = Duration::from_secs(10);
 /// A thread that runs for longer has sent an asynchronous request. Its time is counted at each timer tick.
 const MAX_RUN_TIME: Duration = Duration::from_millis(20);
 const POLL_INTERVAL: Duration = Duration::from_micros(50);
-/// A longer wait would be slower than the query that [`is_reading_attributes`] saves.
-const ATTRIBUTE_BLOCK_TIMEOUT: Duration = Duration::from_micros(500);
-/// What `ls -l` and `find` call for each entry.
-const ATTRIBUTE_CALLS: &[i64] = &[
-    libc::SYS_statx,
-    libc::SYS_newfstatat,
-    #[cfg(target_arch = "x86_64")]
-    libc::SYS_stat,
-    #[cfg(target_arch = "x86_64")]
-    libc::SYS_lstat,
-    libc::SYS_getxattr,
-    libc::SYS_lgetxattr,
-    libc::SYS_listxattr,
-    libc::SYS_llistxattr,
-];
-const RENAME_CALLS: &[i64] = &[
-    libc::SYS_renameat2,
-    #[cfg(target_arch = "x86_64")]
-    libc::SYS_renameat,
-    #[cfg(target_arch = "x86_64")]
-    libc::SYS_rename,
-];
-
-/// The owner of an `fcntl` lock.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum RecordOwner {
-    /// That of a POSIX lock.
-    Process,
-    /// That of an OFD lock.
-    OpenFile,
-}
 
 pub(crate) fn open_thread(thread_id: u32) -> Option<Process> {
     Process::new(thread_id.try_into().ok()?).ok().filter(|_| is_own_namespace())
@@ -70,21 +39,6 @@ pub(crate) fn read_system_call(thread: &Process, timeout: Duration) -> Option<(i
     }
 }
 
-fn is_in_call(thread_id: u32, numbers: &[i64], timeout: Duration) -> Option<bool> {
-    let call = open_thread(thread_id).and_then(|thread| read_system_call(&thread, timeout));
-    call.map(|(number, _)| numbers.contains(&number))
-}
-
-/// Returns whether the lookup of `thread_id` is known to belong to a call that only reads attributes.
-pub(crate) fn is_reading_attributes(thread_id: u32) -> bool {
-    is_in_call(thread_id, ATTRIBUTE_CALLS, ATTRIBUTE_BLOCK_TIMEOUT) == Some(true)
-}
-
-/// Returns whether the lookup of `thread_id` belongs to a rename, or `None` if `/proc` cannot tell.
-pub(crate) fn is_renaming(thread_id: u32) -> Option<bool> {
-    is_in_call(thread_id, RENAME_CALLS, BLOCK_TIMEOUT)
-}
-
 /// Returns whether the process of `thread_id` is known to have no context of AIO or io_uring.
 /// Yama does not hide the mappings and the descriptors that show those.
 pub(crate) fn lacks_asynchronous_io(thread_id: u32) -> bool {
@@ -96,14 +50,4 @@ pub(crate) fn lacks_asynchronous_io(thread_id: u32) -> bool {
         && !maps.is_empty()
         && !is_context(&String::from_utf8_lossy(&maps))
         && !iter_descriptors(thread_id).any(|(link, _)| is_ring(link))
-}
-
-/// Returns the owner of the `fcntl` lock that `thread_id` requests, or `None` if `/proc` cannot tell.
-pub(crate) fn read_record_owner(thread_id: u32) -> Option<RecordOwner> {
-    let (number, [_, command, ..]) = read_system_call(&open_thread(thread_id)?, BLOCK_TIMEOUT)?;
-    match (number, command as i32) {
-        (libc::SYS_fcntl, libc::F_SETLK | libc::F_SETLKW) => Some(RecordOwner::Process),
-        (libc::SYS_fcntl, libc::F_OFD_SETLK | libc::F_OFD_SETLKW) => Some(RecordOwner::OpenFile),
-        _ => None,
-    }
 }

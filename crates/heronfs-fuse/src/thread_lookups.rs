@@ -33,10 +33,9 @@ pub(crate) struct Relocation {
 
 impl Relocation {
     /// Precedes the thread's next lookup, which may be the first of a restarted `rename`. Returns the
-    /// directory if the kernel has not moved it, as it cannot while that call `holds_rename_lock`.
-    pub(crate) async fn find_unmoved_number(self, holds_rename_lock: bool) -> Option<u64> {
-        let timeout = if holds_rename_lock { Duration::ZERO } else { RELOCATION_TIMEOUT };
-        let result = tokio::time::timeout(timeout, self.task).await;
+    /// directory if the kernel has not moved it, as it cannot while such a call holds its lock.
+    pub(crate) async fn find_unmoved_number(self) -> Option<u64> {
+        let result = tokio::time::timeout(RELOCATION_TIMEOUT, self.task).await;
         (!matches!(result, Ok(Ok(true)))).then_some(self.inode_number)
     }
 }
@@ -54,8 +53,6 @@ pub(crate) struct ThreadLookup {
     pub follows_timeout: bool,
     /// The thread's last `open` has found the version of its lookup replaced, so this one opens any file.
     pub must_open_file: bool,
-    /// A listing answered it, so it can be older than the system call.
-    pub is_listed: bool,
     /// [`LIFETIME`] has passed since.
     is_expired: bool,
     /// A small file, which the same read of the index has opened.
@@ -89,7 +86,6 @@ impl ThreadLookup {
             revalidation_error: None,
             follows_timeout,
             must_open_file,
-            is_listed: false,
             is_expired: false,
             file: None,
             relocation: None,
@@ -100,7 +96,7 @@ impl ThreadLookup {
     /// Returns whether the index has answered it within the present system call of `thread_id`.
     /// Threads outside the daemon's PID namespace share the ID 0, and so their lookups.
     pub(crate) fn is_current(&self, thread_id: u32) -> bool {
-        thread_id != 0 && !self.is_listed && !self.is_expired
+        thread_id != 0 && !self.is_expired
     }
 }
 

@@ -144,18 +144,8 @@ impl FileSystem {
         let lookup =
             self.finish_lookups(thread_id).filter(|it| it.inode_number == Some(inode_number));
         let is_validated = lookup.as_ref().is_some_and(|lookup| lookup.is_current(thread_id));
-        // After `ESTALE` the kernel repeats the lookup, which must then reach the index.
-        let location = self.lock_inodes().get_location(inode.number)?;
-        self.listed_entries.lock().remove_entry(&location);
         if inode_number & ALIAS_MARKER != 0 {
             return Err(Errno::ESTALE);
-        }
-        if lookup.is_some_and(|it| it.is_listed) {
-            let entry = self.client.stat(&self.build_path(&location)?).await;
-            if entry.map_err(translate_node_error)?.node_id() != inode.lock_state().entry.node_id()
-            {
-                return Err(Errno::ESTALE);
-            }
         }
         if let Some(length) = changes.size {
             self.record_write_under_locks(&inode, thread_id);

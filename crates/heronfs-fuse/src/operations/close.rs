@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use fuser::Errno;
+use fuser::{Errno, LockOwner};
 use heronfs_client::Error;
 
 use super::{Descriptor, FileSystem};
@@ -43,12 +43,13 @@ impl FileSystem {
     pub(crate) async fn flush_file(
         self: &Arc<Self>,
         Descriptor { inode_number, handle_id }: Descriptor,
-        caller: Caller,
+        thread_id: u32,
+        lock_owner: LockOwner,
     ) -> Result<()> {
         let inode = self.get_inode(inode_number)?;
+        let caller = Caller { thread_id, lock_owner: Some(lock_owner) };
         let commit = self.commit_at_close(&inode, handle_id, caller);
-        let release =
-            self.release_record_locks(&inode, Holder::Record(caller.lock_owner.0), commit);
+        let release = self.release_record_locks(&inode, Holder::Record(lock_owner.0), commit);
         self.write_back_during_flush(&inode, handle_id, caller.thread_id, release).await?;
         if inode.lock_state().draft.is_some() {
             self.check_detachment();

@@ -8,7 +8,6 @@ use futures::future::ready;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use heronfs_client::{Error, RemotePath, VersionId};
-use heronfs_proto::BootTime;
 use heronfs_proto::index::ListedEntry;
 use indexmap::IndexSet;
 
@@ -17,7 +16,6 @@ use super::{Descriptor, FileSystem};
 use crate::errno::{Result, translate_error};
 use crate::inode::Inode;
 use crate::inode_table::{ROOT_INODE, derive_inode_number};
-use crate::processes::read_process_id;
 use crate::replies::{DirectoryItem, OpenedDirectory, OpenedFile};
 
 /// About as many short names as fit in the kernel's buffer.
@@ -67,8 +65,6 @@ impl OpenDirectory {
 impl FileSystem {
     pub(crate) fn open_directory(&self, inode_number: u64, thread_id: u32) -> OpenedDirectory {
         self.finish_lookups(thread_id);
-        let process_id = read_process_id(thread_id);
-        self.listed_entries.lock().set_lister(inode_number, process_id);
         let handle_id = self.allocate_handle_id();
         self.directories.lock().insert(handle_id, Arc::default());
         self.directory_users.lock().handles.insert(handle_id, inode_number);
@@ -76,8 +72,7 @@ impl FileSystem {
         OpenedDirectory(OpenedFile { descriptor, flags: FopenFlags::empty() })
     }
 
-    pub(crate) fn release_directory(&self, Descriptor { inode_number, handle_id }: Descriptor) {
-        self.listed_entries.lock().set_lister(inode_number, None);
+    pub(crate) fn release_directory(&self, Descriptor { handle_id, .. }: Descriptor) {
         self.directories.lock().remove(&handle_id);
         self.directory_users.lock().handles.remove(&handle_id);
     }
@@ -117,7 +112,6 @@ impl FileSystem {
         directory: &mut OpenDirectory,
         offset: u64,
     ) -> Result<BoxStream<'static, Result<Item>>> {
-        self.listed_entries.lock().remove_directory(inode_number);
         (directory.offset, directory.buffered) = (offset, VecDeque::new());
         let start = directory.positions.get_index((offset as usize).wrapping_sub(1)).cloned();
         if start.is_none() {
@@ -130,7 +124,7 @@ impl FileSystem {
             _ => {
                 let path = self.get_inode(inode_number)?.get_path();
                 let parent_number = self.lock_inodes().get_location(inode_number)?.parent;
-                (parent_number, self.list_children(inode_number, path, start_key))
+                (parent_number, self.list_children(path, start_key))
             }
         };
         let links = [(".", inode_number), ("..", parent_number)].map(|(name, inode_number)| Item {
@@ -179,7 +173,6 @@ impl FileSystem {
 
     fn list_children(
         self: &Arc<Self>,
-        inode_number: u64,
         directory: RemotePath,
         start_key: Option<String>,
     ) -> BoxStream<'static, Result<Item>> {
@@ -189,13 +182,7 @@ impl FileSystem {
             async move {
                 let Some(start_after) = cursor else { return Ok::<_, Error>(None) };
                 file_system.client.wait_for_earlier_holders(&directory.volume).await?;
-                let requested_at = BootTime::now();
                 let page = file_system.client.list_page(&directory, false, start_after).await?;
-                file_system.listed_entries.lock().insert_page(
-                    inode_number,
-                    requested_at,
-                    &page.items,
-                );
                 file_system.wait_for_listed_commits(&directory, &page.items).await;
                 let inodes = file_system.lock_inodes();
                 let items = Vec::from_iter(page.items.iter().map(|listed| {

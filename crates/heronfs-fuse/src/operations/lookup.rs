@@ -17,7 +17,6 @@ use crate::inode_table::{ALIAS_MARKER, InodeTable, Location, ROOT_INODE};
 use crate::interruption::ChangeTarget;
 use crate::processes::read_ancestry;
 use crate::replies::{InodeAttributes, VOLUME_NAME_TIMEOUT};
-use crate::system_calls::is_renaming;
 use crate::thread_lookups::ThreadLookup;
 
 /// A lookup that probably precedes a read fetches this much of the file beside its quorum read.
@@ -51,18 +50,15 @@ impl FileSystem {
             && let Some(mut relocation) = previous.relocation.take()
         {
             let is_repeated = previous.location == location;
-            let is_renaming = is_repeated.then(|| is_renaming(requested.thread_id)).flatten();
             // The watchdog's lookup of this name would wait for this one, which can move the entry itself.
             // Callers without a thread ID share their lookups, so theirs may be the first.
             if is_repeated
                 && (std::mem::take(&mut relocation.may_follow_revalidation)
-                    || is_renaming == Some(false)
                     || requested.thread_id == 0)
             {
                 continued_relocation = Some(relocation);
             } else {
-                previous.unmoved_number =
-                    Box::pin(relocation.find_unmoved_number(is_renaming == Some(true))).await;
+                previous.unmoved_number = Box::pin(relocation.find_unmoved_number()).await;
             }
         }
         let mut lookup = ThreadLookup::new(location, previous)?;
@@ -75,7 +71,6 @@ impl FileSystem {
             && self.commit_hidden_appends(reply.attributes.ino.0).await
         {
             self.forget_inode(reply.attributes.ino.0, 1);
-            self.listed_entries.lock().remove_entry(&lookup.location);
             result = Box::pin(self.find_inode(&path, &mut lookup, requested.thread_id)).await;
         }
         match &mut result {
@@ -192,20 +187,7 @@ impl FileSystem {
         }
         // Its first commit can overtake the query.
         let new_file = self.lock_inodes().find_new_file(&lookup.location);
-        let listed = self.listed_entries.lock().get_entry(now, &lookup.location, thread_id);
-        // Requests for a descriptor look like those for a path, but cannot be restarted.
-        let listed = listed.filter(|(_, entry)| {
-            let inode = self.lock_inodes().find_by_node(&path.volume, entry);
-            inode.is_none_or(|inode| inode.lock_state().handles.is_empty())
-        });
-        lookup.is_listed = listed.is_some();
-        let (requested_at, result) = match listed {
-            Some((listed_at, entry)) => (listed_at, Ok(entry)),
-            None => {
-                self.listed_entries.lock().remove_entry(&lookup.location);
-                (now, self.fetch_entry(path, lookup).await)
-            }
-        };
+        let (requested_at, result) = (now, self.fetch_entry(path, lookup).await);
         let location = &lookup.location;
         if let Some(inode) = new_file {
             match &result {
@@ -329,7 +311,6 @@ impl FileSystem {
             let follow_entry = async || {
                 let mut locked = inode.lock_content().await;
                 self.follow_version(&mut locked, &entry, requested_at).await
-                    || self.move_before_lock(&mut locked, &entry, requested_at)
             };
             if is_known || follow_entry().await {
                 // Without a thread ID, any lookup may be for the destination of a rename.

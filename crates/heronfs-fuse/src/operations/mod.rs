@@ -31,6 +31,7 @@ use fuser::Errno;
 use heronfs_client::{Client, Name, RemotePath};
 use heronfs_proto::BootTime;
 use heronfs_proto::index::VolumeInfo;
+pub(crate) use locks::ObservedVersion;
 pub(crate) use mapped_reads::DirectRead;
 #[cfg(test)]
 pub(crate) use open::build_placeholder;
@@ -42,7 +43,6 @@ use crate::errno::{Result, translate_error};
 use crate::inode::Inode;
 use crate::inode_table::{InodeTable, Location, ROOT_INODE};
 use crate::interruption::ChangeTarget;
-use crate::listed_entries::ListedEntries;
 use crate::memory_searches::MemorySearches;
 use crate::running_operations::RunningOperations;
 use crate::session_threads::SessionThreads;
@@ -80,7 +80,6 @@ pub(crate) struct FileSystem {
     mapped_inode_numbers: Mutex<HashSet<u64>>,
     memory_searches: MemorySearches,
     next_handle_id: AtomicU64,
-    listed_entries: Mutex<ListedEntries>,
     thread_lookups: Mutex<ThreadLookups>,
     /// An open has used the file of the last lookup, so a program probably reads small files in turn.
     expects_read: AtomicBool,
@@ -136,7 +135,6 @@ impl FileSystem {
             mapped_inode_numbers: Mutex::default(),
             memory_searches: MemorySearches::default(),
             next_handle_id: AtomicU64::new(1),
-            listed_entries: Mutex::default(),
             thread_lookups: Mutex::default(),
             expects_read: AtomicBool::new(false),
             volumes: Mutex::default(),

@@ -145,7 +145,6 @@ impl FileSystem {
             true => self.take_name(destination, destination_path, rename).await?,
             false => rename(Condition::Absent).await.map_err(translate_error)?,
         };
-        self.listed_entries.lock().record_change(BootTime::now(), source);
         self.sync_errors.lock().remove_path(source_path);
         let mut inodes = self.lock_inodes();
         if let Some(inode) = inodes.find_by_node(&source_path.volume, &entry) {
@@ -198,7 +197,6 @@ impl FileSystem {
             self.record_unlink(&locked);
             Self::mark_unlinked(&locked, None);
         }
-        self.listed_entries.lock().record_change(BootTime::now(), location);
         self.sync_errors.lock().remove_path(path);
         Ok(output)
     }

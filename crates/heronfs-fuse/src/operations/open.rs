@@ -5,7 +5,6 @@ use std::sync::atomic::Ordering;
 
 use fuser::{Errno, FopenFlags};
 use heronfs_client::{Entry, EntryKind, LEASE_DURATION, VersionId, WriteOptions};
-use heronfs_proto::BootTime;
 use heronfs_proto::index::UnixTime;
 use rustix::fs::OFlags;
 
@@ -15,7 +14,7 @@ use crate::draft::DraftKind;
 use crate::errno::{Result, translate_error};
 use crate::inode::{Creation, Handle, Inode, InodeState, LockedInode};
 use crate::inode_table::ALIAS_MARKER;
-use crate::processes::Opener;
+use crate::processes::{Opener, read_process_id};
 use crate::replies::{InodeAttributes, OpenedFile};
 use crate::thread_lookups::ThreadLookup;
 use crate::truncation;
@@ -68,7 +67,6 @@ impl FileSystem {
             let result = Box::pin(self.client.reserve_directory(&directory)).await;
             directory_reservation = Some(result.map_err(translate_error)?);
         }
-        self.listed_entries.lock().record_change(BootTime::now(), &location);
         let creation = Creation { location: location.clone(), path, reservation };
         let inode = self.lock_inodes().insert_new_file(creation, build_placeholder(mode));
         let opened = self.add_handle(&inode, flags | OFlags::CREATE, thread_id).await?;
@@ -117,25 +115,19 @@ impl FileSystem {
             self.require_write_access(&inode.volume).await?;
         }
         let is_validated = lookup.as_ref().is_some_and(|lookup| lookup.is_current(thread_id));
-        let path = match lookup {
-            Some(ThreadLookup { location, is_listed: true, .. }) => {
-                self.listed_entries.lock().remove_entry(&location);
-                self.build_path(&location)?
-            }
-            Some(ThreadLookup { file: Some(file), .. }) if !flags.contains(OFlags::WRONLY) => {
-                self.expects_read.store(true, Ordering::Relaxed);
-                inode.lock_state().offer_file(file);
-                inode.get_path()
-            }
-            _ => inode.get_path(),
-        };
+        if let Some(file) = lookup.and_then(|lookup| lookup.file)
+            && !flags.contains(OFlags::WRONLY)
+        {
+            self.expects_read.store(true, Ordering::Relaxed);
+            inode.lock_state().offer_file(file);
+        }
         let needs_refresh = {
             let state = inode.lock_state();
             let needs_file = !flags.intersects(OFlags::WRONLY | OFlags::TRUNC) && !state.is_local();
             state.creation.is_none() && (!is_validated || (needs_file && state.file.is_none()))
         };
         if needs_refresh {
-            match Box::pin(self.refresh_version(&inode, &path)).await {
+            match Box::pin(self.refresh_version(&inode, &inode.get_path())).await {
                 Err(Errno::ESTALE) if is_validated => {
                     let result = Box::pin(self.open_known_version(&inode)).await;
                     result.inspect_err(|_| self.prepare_repeated_open(&inode, thread_id))?
@@ -153,7 +145,6 @@ impl FileSystem {
         }
         let opened = self.add_handle(&inode, flags, thread_id).await?;
         self.synchronize_kernel(&inode).await;
-        inode.lock_state().record_opened_length(opened.descriptor.handle_id);
         Ok(opened)
     }
 
@@ -190,7 +181,8 @@ impl FileSystem {
         flags: OFlags,
         thread_id: u32,
     ) -> Result<OpenedFile> {
-        let handle_id = self.allocate_handle_id();
+        let (handle_id, process_id) =
+            (self.allocate_handle_id(), read_process_id(thread_id).unwrap_or(0));
         if is_writing(flags) {
             self.record_open_under_locks(inode, thread_id, !flags.contains(OFlags::WRONLY));
         }
@@ -227,6 +219,8 @@ impl FileSystem {
             && (state.expects_repeated_read() || (needs_pages && state.has_stable_attributes()));
         let handle = Handle {
             opener_id: thread_id,
+            process_id,
+            observed_version: self.record_observed_version(inode, &state, process_id, flags),
             is_readable,
             is_writer,
             is_synchronous,
@@ -236,7 +230,6 @@ impl FileSystem {
             ..Handle::default()
         };
         state.handles.insert(handle_id, handle);
-        state.record_opened_length(handle_id);
         state.has_had_reader |= is_readable;
         if is_readable && state.pages.served_bytes > 0 {
             let expiry = state.validated_at + LEASE_DURATION;

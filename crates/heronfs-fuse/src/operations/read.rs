@@ -7,7 +7,6 @@ use bytes::Bytes;
 use fuser::{Errno, LockOwner};
 use heronfs_client::{Error, File};
 
-use super::locks::sqlite::is_sqlite_header_read;
 use super::page_cache::get_lease_expiry;
 use super::{Descriptor, FileSystem};
 use crate::draft::DraftKind;
@@ -25,9 +24,7 @@ impl FileSystem {
     ) -> Result<Vec<Bytes>> {
         match self.read_pieces(descriptor, range, lock_owner, thread_id).await {
             // SQLite reports `EIO` from a read of its database or journal as corruption.
-            Err(Errno::EIO) if self.is_locked_read(descriptor.inode_number, lock_owner) => {
-                Err(Errno::ESTALE)
-            }
+            Err(Errno::EIO) if self.is_locked_read(descriptor) => Err(Errno::ESTALE),
             result => result,
         }
     }
@@ -43,7 +40,7 @@ impl FileSystem {
         let raise_signals = {
             let mut state = inode.lock_state();
             let handle = state.get_reading_handle(handle_id)?;
-            handle.record_access(lock_owner);
+            handle.has_accessed = true;
             handle.uses_pages |= is_page_read;
             if is_page_read {
                 state.kernel_cache.page_readers.insert_thread(thread_id);
@@ -83,9 +80,6 @@ impl FileSystem {
         }
         let mut state = inode.lock_state();
         state.read_bytes += range.end - range.start;
-        if let Some(handle) = state.handles.get_mut(&handle_id) {
-            handle.is_sqlite_connection |= is_sqlite_header_read(&range, &pieces);
-        }
         if is_page_read {
             state.pages.served_bytes += range.end - range.start;
             self.extend_page_lease(&inode, &mut state, expiry);

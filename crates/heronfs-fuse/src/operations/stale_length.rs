@@ -18,9 +18,7 @@ const STALE_LENGTH: u64 = ALL_PAGES.end;
 
 /// A writer takes its offsets from the kernel's length, and a grant would have to lower that again.
 fn can_raise_length(state: &InodeState) -> bool {
-    let is_plain_reader = |handle: &Handle| {
-        !handle.is_writer && handle.lock_use == LockUse::None && !handle.is_sqlite_connection
-    };
+    let is_plain_reader = |handle: &Handle| !handle.is_writer && handle.lock_use == LockUse::None;
     state.is_unfollowed()
         && state.can_be_looked_up()
         && state.draft.is_none()

@@ -178,7 +178,10 @@ impl FileSystem {
                 state.get_draft_kind().filter(|_| !state.is_identical_to(entry))
             };
             match conflicting_draft {
-                None => self.set_version(locked, entry.clone(), requested_at),
+                None => {
+                    locked.lock_state().record_remote_version(entry);
+                    self.set_version(locked, entry.clone(), requested_at);
+                }
                 // The writers report a failure. Either way the draft is gone.
                 Some(DraftKind::Append) => _ = self.commit_draft(locked).await,
                 Some(_) => return false,

@@ -127,13 +127,13 @@ impl FileSystem {
         // The pages of a refused writeback would not reach the recovery directory.
         let is_call = matches!(origin, WriteOrigin::Call { .. });
         if is_call {
-            if let WriteOrigin::Call { caller: Some(caller), .. } = origin {
+            if let WriteOrigin::Call { caller, .. } = origin {
                 self.record_write_under_locks(inode, caller.thread_id);
             }
             self.validate_draft_locks(inode).await?;
         }
         let (flags, caller) = match origin {
-            WriteOrigin::Call { flags, caller } => (flags, caller),
+            WriteOrigin::Call { flags, caller } => (flags, Some(caller)),
             WriteOrigin::Writeback => (OFlags::empty(), None),
         };
         let is_append = flags.contains(OFlags::APPEND);
@@ -147,9 +147,7 @@ impl FileSystem {
             let (content, pieces) = {
                 let mut state = locked.lock_state();
                 match caller.filter(|_| !is_append) {
-                    Some(Caller { lock_owner, .. }) => {
-                        state.get_editing_handle(handle_id)?.record_access(Some(lock_owner));
-                    }
+                    Some(_) => state.get_editing_handle(handle_id)?.has_accessed = true,
                     None => _ = state.get_handle(handle_id)?,
                 }
                 let pieces = match origin {
@@ -356,7 +354,7 @@ impl FileSystem {
         self.validate_lock_for_read(&source_inode).await?;
         {
             let mut state = source_inode.lock_state();
-            state.get_reading_handle(source.handle_id)?.record_access(None);
+            state.get_reading_handle(source.handle_id)?.has_accessed = true;
             if state.draft.is_some() || state.entry.version != file.entry().version {
                 return Err(Errno::EOPNOTSUPP);
             }
@@ -395,8 +393,8 @@ impl FileSystem {
 
 /// Returns whether `/proc` shows `RWF_NOAPPEND` in the system call of `caller`. Its request lacks that
 /// flag. Linux before 6.9 refuses it with `EOPNOTSUPP`.
-async fn has_noappend_flag(caller: Option<Caller>) -> bool {
-    let call = find_system_call(caller.map_or(0, |caller| caller.thread_id)).await;
+async fn has_noappend_flag(caller: Caller) -> bool {
+    let call = find_system_call(caller.thread_id).await;
     matches!(call, Some((libc::SYS_pwritev2, [.., flags])) if flags as i32 & libc::RWF_NOAPPEND != 0)
 }
 

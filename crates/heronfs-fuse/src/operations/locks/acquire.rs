@@ -12,13 +12,12 @@ use heronfs_proto::index::IndexError;
 use super::deadlocks::CycleProbe;
 use super::fairness::MARKER_DELAY;
 use super::outage::is_outage;
-use super::{FileReference, FileSystem, get_lock_target};
+use super::{FileReference, FileSystem, ObservedVersion, get_lock_target};
 use crate::errno::{Result, translate_node_error};
 use crate::inode::{Inode, LockUse};
 use crate::interruption::Interruption;
 use crate::lock_table::{Lock, WHOLE_FILE, Waiter};
 use crate::ranges::intersect_ranges;
-use crate::system_calls::{RecordOwner, read_record_owner};
 
 /// The index is polled at a random interval below a bound that doubles between these.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(4);
@@ -42,14 +41,11 @@ struct LockRequest {
     reference: FileReference,
     inode: Arc<Inode>,
     lock: Lock,
-    thread_id: u32,
-    /// `None` if it is not known or makes no difference.
-    record_owner: Option<RecordOwner>,
     is_blocking: bool,
-    /// The length at an `open` that has just preceded it.
-    opened_length: Option<u64>,
-    /// It is refused if another client has changed this length.
-    required_length: Option<u64>,
+    /// Present for the first request of a handle, and after a conflict that it retries.
+    observed_version: Option<ObservedVersion>,
+    /// It is refused if another client has changed `observed_version`.
+    needs_observed_version: bool,
     interruption: Interruption,
     waiter_id: u64,
     /// The index lock may now be stronger than the table requires.
@@ -60,11 +56,9 @@ struct LockRequest {
 }
 
 impl LockRequest {
-    /// As in Linux, only the waits for POSIX locks form a deadlock.
+    /// Linux exempts OFD locks too, but their requests look like those of POSIX locks.
     fn can_deadlock(&self) -> bool {
-        self.is_blocking
-            && self.lock.holder.is_record()
-            && self.record_owner != Some(RecordOwner::OpenFile)
+        self.is_blocking && self.lock.holder.is_record()
     }
 
     /// Returns whether this is `flock(LOCK_SH | LOCK_NB)`, which precedes every read by HDF5.
@@ -92,7 +86,6 @@ impl FileSystem {
         let inode = self.get_inode(inode_number)?;
         let target = get_lock_target(&inode, &inode.lock_state());
         let reference = self.register_file(&mut self.locks.lock(), target);
-        self.release_closed_locks(&reference).await;
         // SQLite would take a lock on other bytes for one on its RESERVED byte.
         if let Some(conflict) = self.find_local_conflict(&reference, &lock).await
             && !intersect_ranges(&conflict.range, &lock.range).is_empty()
@@ -142,33 +135,22 @@ impl FileSystem {
         self: &Arc<Self>,
         inode_number: u64,
         lock: Lock,
-        thread_id: u32,
         is_blocking: bool,
         interruption: Interruption,
     ) -> Result<()> {
         let inode = self.get_inode(inode_number)?;
-        let opened_length = inode.lock_state().find_opened_length(lock.handle_id);
-        // The change may be by a writer that takes no locks, so without a conflict only the
-        // initialization of an empty file is refused.
-        let required_length = opened_length
-            .filter(|&length| length == 0 && !is_blocking && lock.mode == LockMode::Exclusive);
+        let observed_version = self.take_observed_version(&inode, lock.handle_id, lock.process_id);
         inode.lock_state().get_handle(lock.handle_id)?.record_lock_use(LockUse::Requested);
-        let needs_owner =
-            lock.holder.is_record() && (is_blocking || inode.lock_state().has_read_only_handle());
-        let record_owner = needs_owner.then(|| read_record_owner(thread_id)).flatten();
         self.create_node(&inode).await?;
         let target = get_lock_target(&inode, &inode.lock_state());
         let reference = self.register_file(&mut self.locks.lock(), target);
-        self.release_closed_locks(&reference).await;
         let mut request = LockRequest {
             reference,
             inode,
+            needs_observed_version: !is_blocking && lock.mode == LockMode::Exclusive,
             lock,
-            thread_id,
-            record_owner,
             is_blocking,
-            opened_length,
-            required_length,
+            observed_version,
             interruption,
             waiter_id: self.allocate_handle_id(),
             has_changed_locks: false,
@@ -234,20 +216,13 @@ impl FileSystem {
     /// `held_mode`. Returns for how long it waits for a release that may be under way.
     async fn start_grace_period(&self, request: &mut LockRequest, held_mode: LockMode) -> Duration {
         // A `close` releases an exclusive POSIX lock before it returns.
-        if held_mode == LockMode::Exclusive
-            && request.lock.holder.is_record()
-            && read_record_owner(request.thread_id) != Some(RecordOwner::OpenFile)
-        {
+        if held_mode == LockMode::Exclusive && request.lock.holder.is_record() {
             return Duration::ZERO;
         }
-        let truncated_length = {
-            let state = request.inode.lock_state();
-            state.is_truncated_before_lock().then(|| state.get_length())
-        };
-        request.required_length = match request.opened_length.or(truncated_length) {
-            None => self.fetch_length(&request.inode).await,
-            length => length,
-        };
+        if request.observed_version.is_none() {
+            request.observed_version = self.fetch_current_version(&request.inode).await;
+        }
+        request.needs_observed_version = true;
         RELEASE_GRACE_PERIOD
     }
 
@@ -315,13 +290,11 @@ impl FileSystem {
             if lock.mode == LockMode::Exclusive && self.has_lost_fence(&reference.target) {
                 return Err(Refusal::Index(IndexError::LockLost.into()));
             }
-            if is_raised {
-                self.listed_entries.lock().clear(BootTime::now());
-            }
             *reference.file.required_lock.lock() = Some(node_lock.clone());
             self.synchronize_inodes(inode, node_lock, is_raised).await.map_err(Refusal::Index)?;
             self.lower_kernel_lengths(inode, lock).await;
-            if request.required_length.is_some_and(|it| inode.lock_state().has_other_length(it)) {
+            let observed = request.observed_version.filter(|_| request.needs_observed_version);
+            if observed.is_some_and(|it| it.is_outdated(&inode.lock_state())) {
                 return Err(Refusal::File(Errno::EAGAIN));
             }
             if lock.mode == LockMode::Exclusive {
@@ -335,12 +308,6 @@ impl FileSystem {
             }
             inode.lock_state().get_handle(lock.handle_id).map_err(Refusal::File)?;
         }
-        let snapshot = match request.record_owner {
-            Some(RecordOwner::Process) => {
-                self.record_descriptors(inode, lock.process_id, request.thread_id).await
-            }
-            _ => None,
-        };
         request.interruption.disable().map_err(Refusal::File)?;
         let had_lock = self.locks.lock().table.has_lock(&reference.target, lock.get_key());
         if let Some(node_lock) = &*index_lock {
@@ -351,9 +318,7 @@ impl FileSystem {
                 self.start_fence(&reference.file, inode, node_lock, lock);
             }
         }
-        let table = &mut self.locks.lock().table;
-        table.insert_lock(&reference.target, lock);
-        table.set_snapshot(&reference.target, lock.get_key(), snapshot);
+        self.locks.lock().table.insert_lock(&reference.target, lock);
         Ok(())
     }
 

@@ -12,7 +12,7 @@ use heronfs_proto::index::IndexError;
 use super::{FileSystem, get_lock_target};
 use crate::draft::{Draft, DraftKind};
 use crate::errno::{Result, translate_node_error};
-use crate::inode::{Handle, Inode, InodeState, LockUse, LockedInode};
+use crate::inode::{Inode, InodeState, LockUse, LockedInode};
 use crate::kernel_cache::ALL_PAGES;
 use crate::lock_table::{Lock, WHOLE_FILE};
 use crate::operations::commit::build_options;
@@ -83,6 +83,7 @@ impl FileSystem {
         if !entry.is_file() {
             return Err(Errno::ESTALE);
         }
+        locked.lock_state().record_remote_version(&entry);
         self.set_version(&mut locked, entry, requested_at);
         if is_created {
             (*locked.content, locked.lock_state().draft) = (None, None);
@@ -203,34 +204,9 @@ impl FileSystem {
         self.synchronize_kernel(inode).await;
     }
 
-    /// Moves an inode to the replacement `entry` that a lookup has found, if all its handles are SQLite
-    /// connections, which lock before they continue. Returns whether it has. A second inode would have a second draft, and
-    /// SQLite in WAL mode writes its database without the exclusive lock that would join them.
-    pub(in crate::operations) fn move_before_lock(
-        &self,
-        locked: &mut LockedInode<'_>,
-        entry: &Entry,
-        requested_at: BootTime,
-    ) -> bool {
-        let can_move = {
-            let state = locked.lock_state();
-            // Any other handle may finish under its lease, or have a mapping that has sent no request.
-            let needs_lock = |handle: &Handle| handle.is_sqlite_connection && !handle.uses_pages;
-            !state.handles.is_empty()
-                && state.handles.values().all(needs_lock)
-                && state.draft.is_none()
-                && state.can_be_looked_up()
-                // A lookup cannot lower the kernel's length reliably.
-                && entry.size >= state.entry.size
-        };
-        if can_move {
-            self.replace_version(locked, entry, requested_at);
-        }
-        can_move
-    }
-
     fn replace_version(&self, locked: &mut LockedInode<'_>, entry: &Entry, requested_at: BootTime) {
         self.mark_handles_outdated(locked.inode);
+        locked.lock_state().last_remote_version = entry.version;
         self.set_version(locked, entry.clone(), requested_at);
         // A handle may have begun its first read meanwhile.
         self.mark_handles_outdated(locked.inode);

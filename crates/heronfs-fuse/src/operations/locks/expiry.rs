@@ -19,10 +19,6 @@ impl FileSystem {
         while let Some(files) = file_system.upgrade().map(|it| it.list_locked_files()) {
             for file in files {
                 let Some(node_lock) = file.required_lock.lock().clone() else { continue };
-                // The `close` of a duplicate sends no request.
-                if let Some(file_system) = file_system.upgrade() {
-                    file_system.spawn_descriptor_check(LockTarget::from(&*node_lock));
-                }
                 // The next use of the lock reports a failure.
                 if let Err(error) = node_lock.validate().await
                     && let Some(file_system) = file_system.upgrade()

@@ -4,7 +4,6 @@
 //! holds one **index lock** with the strongest mode in that table, which excludes other mounts.
 
 mod acquire;
-mod closed_descriptors;
 mod consistency;
 mod deadlocks;
 mod expiry;
@@ -12,23 +11,23 @@ mod fairness;
 mod fence;
 mod holders;
 mod mappings;
-mod observed_length;
+mod observed_versions;
 mod outage;
 mod release;
-pub(super) mod sqlite;
+mod sqlite;
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use fuser::LockOwner;
 use heronfs_client::NodeLock;
 use heronfs_proto::BootTime;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::FileSystem;
+pub(crate) use self::observed_versions::ObservedVersion;
+use super::{Descriptor, FileSystem};
 use crate::inode::{Inode, InodeState};
-use crate::lock_table::{Holder, LockTable, LockTarget, WHOLE_FILE};
+use crate::lock_table::{LockTable, LockTarget, WHOLE_FILE};
 
 #[derive(Default)]
 pub(super) struct MountLocks {
@@ -37,6 +36,7 @@ pub(super) struct MountLocks {
     files: HashMap<LockTarget, (Arc<LockedFile>, usize)>,
     fences: HashMap<LockTarget, fence::Fence>,
     write_outages: outage::WriteOutages,
+    unlocked_reads: observed_versions::UnlockedReads,
 }
 
 #[derive(Default)]
@@ -122,12 +122,13 @@ impl FileSystem {
         self.lock_inodes().list_open_inodes(node_lock.volume(), node_lock.node_id())
     }
 
-    /// Returns whether a read of `inode_number` by `lock_owner` is under an `fcntl` lock, also one on
-    /// another file.
-    pub(super) fn is_locked_read(&self, inode_number: u64, lock_owner: Option<LockOwner>) -> bool {
-        lock_owner.is_some_and(|owner| self.locks.lock().table.has_holder(Holder::Record(owner.0)))
-            || (self.get_inode(inode_number))
-                .is_ok_and(|it| self.has_record_locks(&it, &it.lock_state()))
+    /// Returns whether a read through `descriptor` is under an `fcntl` lock, also one on another file.
+    pub(super) fn is_locked_read(&self, descriptor: Descriptor) -> bool {
+        let Ok(inode) = self.get_inode(descriptor.inode_number) else { return false };
+        let state = inode.lock_state();
+        self.has_record_locks(&inode, &state)
+            || (state.handles.get(&descriptor.handle_id))
+                .is_some_and(|it| self.locks.lock().table.has_record_lock_of(it.process_id))
     }
 
     /// Returns whether a process has an `fcntl` lock on `inode`, whose state is `state`.

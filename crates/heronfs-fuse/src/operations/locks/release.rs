@@ -8,7 +8,6 @@ use heronfs_client::{Error, LockMode, NodeLock};
 use heronfs_proto::index::IndexError;
 
 use super::outage::is_outage;
-use super::sqlite::record_shared_lock_use;
 use super::{FileReference, FileSystem, get_lock_target};
 use crate::errno::{Result, translate_error};
 use crate::inode::Inode;
@@ -31,12 +30,21 @@ impl FileSystem {
         range: Range<u64>,
     ) -> Result<()> {
         let inode = self.get_inode(inode_number)?;
-        match self.remove_locks(&inode, range, |lock| lock.get_key() == (holder, inode.number)) {
-            Some(reference) => {
-                record_shared_lock_use(&inode, holder);
-                Box::pin(self.finish_release(&reference)).await
-            }
+        let is_selected = |lock: &Lock| lock.get_key() == (holder, inode.number);
+        self.record_lock_uses(&inode, is_selected);
+        match self.remove_locks(&inode, range, is_selected) {
+            Some(reference) => Box::pin(self.finish_release(&reference)).await,
             None => Ok(()),
+        }
+    }
+
+    /// Precedes the end of the locks that satisfy `is_selected`. A handle that was opened under a lock of
+    /// its process has used that without a request, as the second connection of SQLite does.
+    fn record_lock_uses(&self, inode: &Inode, is_selected: impl Fn(&Lock) -> bool) {
+        let mut state = inode.lock_state();
+        let target = get_lock_target(inode, &state);
+        for lock in self.locks.lock().table.iter_locks(&target, &WHOLE_FILE).filter(is_selected) {
+            state.record_grant(&lock, true);
         }
     }
 
@@ -68,7 +76,6 @@ impl FileSystem {
         inode: &Inode,
         handle_id: u64,
     ) {
-        self.check_descriptors(inode);
         let is_selected = |lock: &Lock| lock.handle_id == handle_id;
         let Some(reference) = self.remove_locks(inode, WHOLE_FILE, is_selected) else { return };
         self.record_release_at_close(inode, &reference.target, handle_id);

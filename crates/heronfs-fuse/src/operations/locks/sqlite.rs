@@ -3,38 +3,16 @@
 //! They write the database under the locks of its `-shm` file, so no grant joins two inodes, and each
 //! would miss the checkpoints through the other.
 
-use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
-
 use super::{FileSystem, get_lock_target};
-use crate::inode::{Inode, LockUse};
+use crate::inode::Inode;
 use crate::inode_table::Location;
-use crate::lock_table::{Holder, Lock, WHOLE_FILE};
+use crate::lock_table::{Lock, WHOLE_FILE};
 
-/// A connection reads these bytes when it opens the database, and no others before its first lock.
-const HEADER_RANGE: Range<u64> = 0..100;
-const HEADER_PREFIX: &[u8] = b"SQLite format 3\0";
 /// The end of the range that a connection in WAL mode keeps locked until it is closed.
 const SHARED_RANGE_END: u64 = 0x4000_0200;
 const WAL_INDEX_SUFFIX: &str = "-shm";
-
-/// Returns whether a read of `range` that has returned `pieces` is the first one of a connection.
-pub(in crate::operations) fn is_sqlite_header_read(range: &Range<u64>, pieces: &[Bytes]) -> bool {
-    *range == HEADER_RANGE && pieces.first().is_some_and(|it| it.starts_with(HEADER_PREFIX))
-}
-
-/// Accompanies an unlock by `holder`. A connection that was opened under the lock of its process has
-/// used that without a request, and will take one before its next access.
-pub(super) fn record_shared_lock_use(inode: &Inode, holder: Holder) {
-    for handle in inode.lock_state().handles.values_mut() {
-        let accessor = handle.accessor.map(|owner| Holder::Record(owner.0));
-        if handle.is_sqlite_connection && !handle.is_outdated && accessor == Some(holder) {
-            handle.record_lock_use(LockUse::Granted);
-        }
-    }
-}
 
 fn is_connection_lock(lock: &Lock) -> bool {
     lock.holder.is_record() && lock.range.end == SHARED_RANGE_END
