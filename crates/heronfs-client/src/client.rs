@@ -51,11 +51,13 @@ struct SharedState {
     runtime: Handle,
     cleanup_tasks: TaskTracker,
     _seed_task: Option<AbortOnDropHandle<()>>,
+    _credential_task: AbortOnDropHandle<()>,
 }
 
 impl Client {
     /// Creates a client on the current tokio runtime. It opens no TCP connection until its first
-    /// operation.
+    /// operation. If the file of `credential` is later replaced by one with the same name and role,
+    /// the client uses that within 10 s.
     pub fn new(credential: &Credential, config: ClientConfig) -> Result<Self> {
         if config.seeds.is_empty() {
             return Err(Error::InvalidArgument("at least one seed is required".to_owned()));
@@ -92,6 +94,9 @@ impl Client {
             _seed_task: resolver.map(|resolver| {
                 AbortOnDropHandle::new(tokio::spawn(resolver.update_router(router.clone())))
             }),
+            _credential_task: AbortOnDropHandle::new(tokio::spawn(
+                network.clone().follow_credential_file(),
+            )),
             router,
             progress: Progress::default(),
             exchange: crate::read::create_exchange(pool.clone(), &config),

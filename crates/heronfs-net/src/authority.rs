@@ -26,7 +26,6 @@ pub const MAX_CREDENTIAL_NAME_BYTES: usize = 64;
 /// The default lifetime of a credential: 10 years.
 pub const DEFAULT_VALIDITY: Duration = Duration::from_secs(3653 * 24 * 3600);
 
-/// The file in a data directory that holds the peer's private key.
 /// The file in a data directory that holds the key of the peer.
 pub const IDENTITY_FILE_NAME: &str = "identity";
 
@@ -114,6 +113,11 @@ impl Credential {
         self.certify_peer_key(&KeyPair::generate_for(&PKCS_ED25519)?)
     }
 
+    /// Derives a credential for the key of `peer` from this fleet credential.
+    pub(crate) fn certify_key_of(&self, peer: &Self) -> Result<Self, CredentialError> {
+        self.certify_peer_key(&load_key(&peer.parts().key)?)
+    }
+
     fn require_fleet(&self) -> Result<(), CredentialError> {
         if self.is_fleet() { Ok(()) } else { Err(CredentialError::NotFleet(self.role())) }
     }
@@ -127,11 +131,12 @@ impl Credential {
             CertificateParams::new([get_role_dns_name(Role::Peer).to_owned()])?.subject_alt_names;
         let certificate =
             description.signed_by(key, &load_issuer(&fleet_certificate, &parts.key)?)?;
-        Self::from_parts(CredentialParts {
+        let peer = Self::from_parts(CredentialParts {
             chain: vec![certificate.der().clone(), fleet_certificate],
             key: key.serialize_der(),
             ..parts.clone()
-        })
+        })?;
+        Ok(peer.with_source_path(self.source_path()))
     }
 }
 

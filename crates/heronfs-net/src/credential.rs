@@ -50,6 +50,8 @@ pub enum CredentialError {
     NoAuthorityKey,
     #[error("a peer requires a fleet credential such as peer.pem, but the role is {0:?}")]
     NotFleet(Role),
+    #[error("the credential cannot replace the current one: {0}")]
+    UnfitReplacement(String),
     #[error("cannot create a certificate: {0}")]
     Certificate(#[from] rcgen::Error),
     #[error("cannot configure TLS: {0}")]
@@ -69,7 +71,10 @@ pub(crate) struct CredentialParts {
 
 /// A private key, its certificate, the cluster's CA certificate and the cluster parameters.
 #[derive(Clone)]
-pub struct Credential(Arc<ParsedCredential>);
+pub struct Credential {
+    parsed: Arc<ParsedCredential>,
+    source_path: Option<Arc<Path>>,
+}
 
 struct ParsedCredential {
     parts: CredentialParts,
@@ -80,13 +85,14 @@ struct ParsedCredential {
 }
 
 impl Credential {
-    /// Reads a credential file. CRLF line ends and a byte order mark are accepted.
+    /// Reads a credential file. CRLF line ends and a byte order mark are accepted. A client or a
+    /// peer with this credential follows a later replacement of the file.
     pub fn load(path: impl AsRef<Path>) -> Result<Self, CredentialError> {
         let path = path.as_ref();
-        Self::from_blocks(&read_pem_file(path)?).map_err(|error| CredentialError::InvalidFile {
-            path: path.to_owned(),
-            reason: error.to_string(),
-        })
+        let credential = Self::from_blocks(&read_pem_file(path)?).map_err(|error| {
+            CredentialError::InvalidFile { path: path.to_owned(), reason: error.to_string() }
+        })?;
+        Ok(credential.with_source_path(std::path::absolute(path).ok().as_deref()))
     }
 
     /// Writes the credential to a new file with mode 0600. Fails if `path` exists.
@@ -123,17 +129,17 @@ impl Credential {
 
     /// Returns the key ID, the role and the name.
     pub fn identity(&self) -> &Identity {
-        &self.0.identity
+        &self.parsed.identity
     }
 
     /// Returns the role.
     pub fn role(&self) -> Role {
-        self.0.identity.role
+        self.parsed.identity.role
     }
 
     /// Returns the name that grants and revocations refer to.
     pub fn name(&self) -> &str {
-        &self.0.identity.name
+        &self.parsed.identity.name
     }
 
     /// Returns a short hash of the CA certificate, which identifies the cluster.
@@ -148,7 +154,7 @@ impl Credential {
 
     /// Returns the time after which other hosts reject the credential.
     pub fn expires_at(&self) -> SystemTime {
-        self.0.expires_at
+        self.parsed.expires_at
     }
 
     /// Returns the expiry as `YYYY-MM-DD`, in UTC.
@@ -169,17 +175,26 @@ impl Credential {
         Some(format!("credential {name:?} {state}; replace it with `heronfs credential create`"))
     }
 
+    /// Returns the file that this credential, or the fleet credential of a peer, was loaded from.
+    pub(crate) fn source_path(&self) -> Option<&Path> {
+        self.source_path.as_deref()
+    }
+
+    pub(crate) fn with_source_path(self, path: Option<&Path>) -> Self {
+        Self { source_path: path.map(Into::into), ..self }
+    }
+
     pub(crate) fn parts(&self) -> &CredentialParts {
-        &self.0.parts
+        &self.parsed.parts
     }
 
     pub(crate) fn key_pair(&self) -> &Ed25519KeyPair {
-        &self.0.key_pair
+        &self.parsed.key_pair
     }
 
     /// Returns whether the key certifies peer keys and cannot itself authenticate a connection.
     pub(crate) fn is_fleet(&self) -> bool {
-        self.0.is_fleet
+        self.parsed.is_fleet
     }
 
     fn from_blocks(blocks: &[Pem]) -> Result<Self, CredentialError> {
@@ -219,13 +234,14 @@ impl Credential {
             false => parse_role(leaf.valid_dns_names()).ok_or_else(invalid_certificate)?,
         };
         let key_id = PeerId::from_public_key(&leaf.subject_public_key_info());
-        Ok(Self(Arc::new(ParsedCredential {
+        let parsed = Arc::new(ParsedCredential {
             identity: Identity { key_id, role, name: named_fields.common_name },
             expires_at: named_fields.expires_at,
             is_fleet: own_fields.is_authority,
             key_pair,
             parts,
-        })))
+        });
+        Ok(Self { parsed, source_path: None })
     }
 }
 

@@ -17,6 +17,7 @@ mod host_socket;
 mod key_exchange;
 mod listener;
 mod network;
+mod own_credential;
 mod pool;
 mod revocation;
 mod revocation_exchange;
@@ -25,6 +26,7 @@ mod route;
 mod signature;
 mod tls;
 mod trust;
+mod validity_extension;
 
 pub use authority::{
     ADMIN_NAME, DEFAULT_VALIDITY, FLEET_NAME, IDENTITY_FILE_NAME, MAX_CREDENTIAL_NAME_BYTES,

@@ -8,7 +8,7 @@ use std::time::Duration;
 use heronfs_proto::codec::PROTOCOL_VERSION;
 use heronfs_proto::control::{CallError, Target};
 use heronfs_proto::{ClusterParameters, FeatureLevel, Identity, PeerId, Revocations, Role};
-use rustls::{ClientConfig, ServerConfig};
+use parking_lot::RwLock;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::watch;
@@ -18,9 +18,8 @@ use crate::connection::{Connection, ConnectionKind};
 use crate::credential::{Credential, CredentialError};
 use crate::echo::exchange_padding;
 use crate::listener::{Listener, RELAY_MARKER};
-use crate::tls::{
-    accept_tls, build_configs, connect_tls, describe_rejection, is_protocol_mismatch,
-};
+use crate::own_credential::OwnCredential;
+use crate::tls::{accept_tls, connect_tls, describe_rejection, is_protocol_mismatch};
 use crate::trust::TrustStore;
 
 /// The time allowed for the TCP handshake. It covers two retransmissions of the SYN.
@@ -86,10 +85,10 @@ impl From<ConnectError> for CallError {
 pub struct Network(Arc<NetworkState>);
 
 struct NetworkState {
-    credential: Credential,
+    identity: Identity,
+    parameters: ClusterParameters,
+    own_credential: RwLock<OwnCredential>,
     trust_store: Arc<TrustStore>,
-    client_config: Arc<ClientConfig>,
-    server_config: Arc<ServerConfig>,
     feature_level: watch::Sender<FeatureLevel>,
     /// It is notified whenever the revocation list grows.
     revocations_grew: watch::Sender<()>,
@@ -104,30 +103,33 @@ impl Network {
             false => credential.clone(),
         };
         let trust_store = Arc::new(TrustStore::new(&credential.parts().authority_certificate)?);
-        let (client_config, server_config) = build_configs(&credential, &trust_store)?;
         Ok(Self(Arc::new(NetworkState {
-            credential,
+            identity: credential.identity().clone(),
+            parameters: credential.parameters(),
+            own_credential: RwLock::new(OwnCredential::new(
+                credential.clone(),
+                credential,
+                &trust_store,
+            )?),
             trust_store,
-            client_config: Arc::new(client_config),
-            server_config: Arc::new(server_config),
             feature_level: watch::Sender::new(FeatureLevel::MIN),
             revocations_grew: watch::Sender::new(()),
         })))
     }
 
-    /// Returns the credential that connections present.
-    pub fn credential(&self) -> &Credential {
-        &self.0.credential
+    /// Returns the credential that this process has loaded last. It has the current expiry.
+    pub fn credential(&self) -> Credential {
+        self.0.own_credential.read().latest.clone()
     }
 
     /// Returns the identity that other hosts see. A peer's ID is its `key_id`.
     pub fn identity(&self) -> &Identity {
-        self.0.credential.identity()
+        &self.0.identity
     }
 
     /// Returns the parameters that `init` fixed.
     pub fn parameters(&self) -> ClusterParameters {
-        self.0.credential.parameters()
+        self.0.parameters
     }
 
     /// Applies `revocations` from now on, on open connections too. Returns whether any is new.
@@ -229,7 +231,7 @@ impl Network {
             let socket =
                 timeout(CONNECT_TIMEOUT, create_socket(address)?.connect(address)).await??;
             on_tcp_connected();
-            let config = self.0.client_config.clone();
+            let config = self.0.own_credential.read().client_config.clone();
             let mut protocols = vec![kind.to_alpn()];
             if kind == ConnectionKind::Client && self.identity().role == Role::Peer {
                 protocols.push(RELAY_MARKER.to_vec());
@@ -251,7 +253,11 @@ impl Network {
         &self.0.feature_level
     }
 
-    pub(crate) fn trust_store(&self) -> &TrustStore {
+    pub(crate) fn own_credential(&self) -> &RwLock<OwnCredential> {
+        &self.0.own_credential
+    }
+
+    pub(crate) fn trust_store(&self) -> &Arc<TrustStore> {
         &self.0.trust_store
     }
 
@@ -261,7 +267,8 @@ impl Network {
         socket: TcpStream,
         address: SocketAddr,
     ) -> io::Result<Connection> {
-        let handshake = accept_tls(self.0.server_config.clone(), socket);
+        let config = self.0.own_credential.read().server_config.clone();
+        let handshake = accept_tls(config, socket);
         let handshake = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
         Connection::new(handshake, address, self.0.trust_store.revocations.clone())
     }
@@ -286,9 +293,9 @@ mod tests {
     #[tokio::test]
     async fn peer_without_the_echo_protocol_passes_the_path_check() {
         let fleet = crate::create_cluster(ClusterParameters::default()).unwrap().peer;
-        let mut old_peer = Network::new(&fleet).unwrap();
-        let config = Arc::make_mut(&mut Arc::get_mut(&mut old_peer.0).unwrap().server_config);
-        config.alpn_protocols.retain(|name| *name != ConnectionKind::Echo.to_alpn());
+        let old_peer = Network::new(&fleet).unwrap();
+        (Arc::make_mut(&mut old_peer.own_credential().write().server_config).alpn_protocols)
+            .retain(|name| *name != ConnectionKind::Echo.to_alpn());
         let mut listener = old_peer.listen(SocketAddr::from(([127, 0, 0, 1], 0))).unwrap();
         Network::new(&fleet).unwrap().check_path(listener.local_address().into()).await.unwrap();
         assert_eq!(listener.accept().await.kind(), ConnectionKind::Read);

@@ -46,8 +46,9 @@ impl Network {
     /// kind of statement, such as `"genesis"`, so that one kind cannot be used as another.
     pub fn sign<T: Serialize + ?Sized>(&self, context: &str, value: &T) -> Bytes {
         let payload = codec::encode(value);
-        let signature = self.credential().key_pair().sign(&compute_digest(context, &payload));
-        let chain = &self.credential().parts().chain;
+        let own = self.own_credential().read();
+        let signature = own.signer.key_pair().sign(&compute_digest(context, &payload));
+        let chain = &own.chain;
         let statement = SignedStatement {
             payload: payload.into(),
             signature: Bytes::copy_from_slice(signature.as_ref()),
@@ -94,7 +95,7 @@ impl Network {
 }
 
 /// The result has 32 bytes, so it is never the input of a TLS signature, which is longer.
-fn compute_digest(context: &str, payload: &[u8]) -> [u8; 32] {
+pub(crate) fn compute_digest(context: &str, payload: &[u8]) -> [u8; 32] {
     blake3::keyed_hash(blake3::hash(context.as_bytes()).as_bytes(), payload).into()
 }
 

@@ -17,6 +17,7 @@ use webpki::{EndEntityCert, KeyUsage};
 use crate::capability::{CapabilityCache, CapabilityExpiry};
 use crate::certificate::{CertificateFields, parse_role};
 use crate::revocation::RevocationList;
+use crate::validity_extension::ValidityExtension;
 
 /// 1975-01-01, from which every certificate is valid. A clock without a battery restarts at 1970.
 const VALIDITY_START: Duration = Duration::from_secs(157_766_400);
@@ -49,6 +50,7 @@ impl TrustStore {
 
     /// Verifies that the CA issued `leaf`, directly or through the one certificate in
     /// `intermediates`, and that the credential has neither expired at `now` nor been revoked.
+    /// For a user or an administrator, `intermediates` can be one [`ValidityExtension`].
     pub fn verify_chain(
         &self,
         leaf: &CertificateDer<'_>,
@@ -56,6 +58,27 @@ impl TrustStore {
         now: UnixTime,
     ) -> Result<Identity, CertificateError> {
         let identity = parse_identity(leaf, intermediates)?;
+        if let (Role::Admin | Role::User, [extension]) = (identity.role, intermediates) {
+            let extension = ValidityExtension::decode(extension)?;
+            self.verify_path(leaf, &[], UnixTime::since_unix_epoch(VALIDITY_START))?;
+            self.verify_path(&extension.certificate(), &[], now)?;
+            extension.verify_signature(leaf)?;
+        } else {
+            self.verify_path(leaf, intermediates, now)?;
+        }
+        if self.revocations.contains(&identity.name) {
+            return Err(CertificateError::Revoked);
+        }
+        Ok(identity)
+    }
+
+    /// Verifies the signatures and the expiries of a chain.
+    fn verify_path(
+        &self,
+        leaf: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        now: UnixTime,
+    ) -> Result<(), CertificateError> {
         let certificate = EndEntityCert::try_from(leaf).map_err(convert_error)?;
         let path = certificate
             .verify_for_usage(
@@ -72,10 +95,7 @@ impl TrustStore {
         if path.intermediate_certificates().count() != intermediates.len() {
             return Err(CertificateError::BadEncoding);
         }
-        if self.revocations.contains(&identity.name) {
-            return Err(CertificateError::Revoked);
-        }
-        Ok(identity)
+        Ok(())
     }
 }
 
@@ -99,6 +119,15 @@ pub(crate) fn parse_identity_and_expiry(
     let named_certificate = match (role, intermediates) {
         (Role::Peer, [fleet_certificate]) => fleet_certificate,
         (Role::Admin | Role::User, []) => leaf,
+        (Role::Admin | Role::User, [extension]) => {
+            let identity = parse_identity(leaf, &[])?;
+            let extension = ValidityExtension::decode(extension)?;
+            let (signer, expires_at) = parse_identity_and_expiry(&extension.certificate(), &[])?;
+            if (signer.role, &signer.name) != (identity.role, &identity.name) {
+                return Err(CertificateError::NotValidForName);
+            }
+            return Ok((identity, expires_at));
+        }
         _ => return Err(CertificateError::NotValidForName),
     };
     let fields =
@@ -223,6 +252,37 @@ mod tests {
             let result = trust_store.verify_chain(&leaf, &presented.parts().chain, UnixTime::now());
             assert!(result.is_err());
         }
+    }
+
+    #[test]
+    fn only_a_valid_credential_of_the_same_name_and_role_extends_a_certificate() {
+        const DAY: Duration = Duration::from_secs(86_400);
+        let ((cluster, trust_store), (foreign, _)) = (create_trust_store(), create_trust_store());
+        let issue = |cluster: &NewCluster, role, name, day_count| {
+            cluster.admin.issue_with_validity(role, name, day_count * DAY).unwrap()
+        };
+        let time =
+            UnixTime::since_unix_epoch(Duration::from_secs(UnixTime::now().as_secs()) + 5 * DAY);
+        let verify = |leaf: &Credential, signer: &Credential, signed: &Credential| {
+            let extension = ValidityExtension::sign(signer, &signed.parts().chain[0]);
+            trust_store.verify_chain(&leaf.parts().chain[0], &[extension], time)
+        };
+        let [first, second] = [1, 9].map(|days| issue(&cluster, Role::User, "analyst", days));
+        assert_eq!(verify(&first, &second, &first).as_ref(), Ok(first.identity()));
+        assert_eq!(verify(&first, &second, &second), Err(CertificateError::BadSignature));
+        let foreign_user = issue(&foreign, Role::User, "analyst", 9);
+        assert!(verify(&foreign_user, &second, &foreign_user).is_err());
+        for signer in [
+            issue(&cluster, Role::User, "analyst", 2),
+            issue(&cluster, Role::User, "other", 9),
+            issue(&cluster, Role::Admin, "analyst", 9),
+            issue(&cluster, Role::Peer, "analyst", 9),
+            foreign_user,
+        ] {
+            assert!(verify(&first, &signer, &first).is_err(), "{signer:?}");
+        }
+        trust_store.revocations.extend(heronfs_proto::Revocations::from_names(["analyst"]));
+        assert_eq!(verify(&first, &second, &first), Err(CertificateError::Revoked));
     }
 
     #[test]

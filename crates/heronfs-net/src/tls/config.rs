@@ -17,7 +17,6 @@ use rustls::{
 };
 
 use crate::connection::ConnectionKind;
-use crate::credential::Credential;
 use crate::key_exchange::{KernelRandom, X25519};
 use crate::trust::TrustStore;
 
@@ -29,7 +28,8 @@ static SIGNATURE_ALGORITHMS: WebPkiSupportedAlgorithms = WebPkiSupportedAlgorith
 /// Builds both configurations. Session resumption is off: a resumed session would skip the
 /// revocation and expiry checks, and a short-lived reader has no ticket to present.
 pub(crate) fn build_configs(
-    credential: &Credential,
+    key: &[u8],
+    chain: Vec<CertificateDer<'static>>,
     trust_store: &Arc<TrustStore>,
 ) -> Result<(ClientConfig, ServerConfig), Error> {
     let provider = Arc::new(CryptoProvider {
@@ -42,9 +42,8 @@ pub(crate) fn build_configs(
         signature_verification_algorithms: SIGNATURE_ALGORITHMS,
         ..default_provider()
     });
-    let parts = credential.parts();
-    let signing_key = sign::any_eddsa_type(&parts.key.as_slice().into())?;
-    let certified_key = CertifiedKey::new(parts.chain.clone(), signing_key);
+    let signing_key = sign::any_eddsa_type(&key.into())?;
+    let certified_key = CertifiedKey::new(chain, signing_key);
     let resolver = Arc::new(SingleCertAndKey::from(certified_key));
 
     let mut client = ClientConfig::builder_with_provider(provider.clone())

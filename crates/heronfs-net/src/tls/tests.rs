@@ -24,7 +24,8 @@ const TEST_TIMEOUT: Duration = Duration::from_secs(30);
 fn create_configs() -> (ClientConfig, Arc<ServerConfig>) {
     let admin = crate::create_cluster(ClusterParameters::default()).unwrap().admin;
     let trust_store = Arc::new(TrustStore::new(&admin.parts().authority_certificate).unwrap());
-    let (mut client_config, server_config) = build_configs(&admin, &trust_store).unwrap();
+    let (mut client_config, server_config) =
+        build_configs(&admin.parts().key, admin.parts().chain.clone(), &trust_store).unwrap();
     client_config.alpn_protocols = vec![ConnectionKind::Read.to_alpn()];
     (client_config, Arc::new(server_config))
 }

@@ -3,10 +3,10 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::time::{Duration, SystemTime};
 
-use heronfs_net::{Credential, CredentialError, create_cluster};
+use heronfs_net::{Credential, CredentialError, Network, create_cluster};
 use heronfs_proto::{ChunkSize, ClusterParameters, Role};
 
-use crate::Cluster;
+use crate::{ANY_PORT, Cluster, connect_pair};
 
 #[test]
 fn saved_credential_is_private_and_keeps_identity_and_parameters() {
@@ -103,4 +103,31 @@ fn expiry_is_announced_ninety_days_ahead() {
     assert_eq!(peer.get_expiry_warning(now + 9 * day), None);
     assert!(peer.get_expiry_warning(now + 11 * day).unwrap().contains("expires on"));
     assert!(peer.get_expiry_warning(now + 101 * day).unwrap().contains("expired on"));
+}
+
+#[tokio::test]
+async fn process_keeps_its_identity_after_the_expiry_of_a_replaced_credential() {
+    let cluster = Cluster::new();
+    let first = cluster.admin.issue_with_validity(Role::User, "analyst", Duration::ZERO).unwrap();
+    let user = Network::new(&first).unwrap();
+    for (issuer, role, name, cause) in [
+        (&Cluster::new().admin, Role::User, "analyst", "another cluster"),
+        (&cluster.admin, Role::Admin, "analyst", "needs a restart"),
+        (&cluster.admin, Role::User, "other", "needs a restart"),
+    ] {
+        let error = user.replace_credential(&issuer.issue(role, name).unwrap()).unwrap_err();
+        assert!(error.to_string().contains(cause), "{error}");
+    }
+    let replacement = cluster.admin.issue(Role::User, "analyst").unwrap();
+    assert!(user.replace_credential(&replacement).unwrap());
+    assert_eq!(user.credential().expires_at(), replacement.expires_at());
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert!(user.replace_credential(&first).unwrap_err().to_string().contains("not valid"));
+
+    let peer = cluster.create_peer();
+    let (mut client, mut server) = connect_pair(&user, &mut peer.listen(ANY_PORT).unwrap()).await;
+    client.write_frame(&1).await.unwrap();
+    assert_eq!(server.read_frame::<i32>().await.unwrap(), 1);
+    assert_eq!(server.remote_identity(), first.identity());
+    assert_eq!(peer.verify("test", &user.sign("test", &2)).unwrap(), (first.identity().clone(), 2));
 }

@@ -252,6 +252,7 @@ async fn run_peer(
     };
     clients.spawn(accept_connections(listener, pools, servers, bulk.clone()));
     bulk.spawn(memory::run_memory_release());
+    bulk.spawn(plane.network.clone().follow_credential_file());
     let (directory, cursor) =
         (config.data_directory.clone(), state.update_state(|it| it.scrub_cursor));
     bulk.spawn(background_scrub::run_background_scrub(
