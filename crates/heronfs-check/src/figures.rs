@@ -41,9 +41,25 @@ impl Report {
     /// Adds a figure that must not exceed `limit`.
     pub fn check_figure(&mut self, name: &str, value: f64, limit: f64) {
         self.add_figure(name, value);
+        self.check_value(name, value, limit);
+    }
+
+    /// Requires that the figure called `name` exists and does not exceed `limit`.
+    pub fn check_limit(&mut self, name: &str, limit: f64) {
+        let value = self.get_figure(name);
+        assert!(!value.is_nan(), "the report has no figure {name:?}");
+        self.check_value(name, value, limit);
+    }
+
+    fn check_value(&mut self, name: &str, value: f64, limit: f64) {
         if value > limit {
             self.violations.push(format!("{name} is {value:.3}, expected at most {limit:.3}"));
         }
+    }
+
+    /// Returns the name and the unrounded value of each figure.
+    pub fn list_figures(&self) -> impl Iterator<Item = (&str, f64)> {
+        self.figures.iter().map(|(name, value)| (name.as_str(), *value))
     }
 
     /// Returns the figure called `name`, or NaN.

@@ -1,9 +1,7 @@
 //! Bootstrap and volume creation. Each founds an index group exactly once.
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
@@ -11,19 +9,16 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt};
 use heronfs_net::write_private_file;
+use heronfs_proto::admin::PeerSummary;
 use heronfs_proto::consensus::{
-    GenesisRecord, GroupRequest, GroupResponse, MIN_VOTER_COUNT, TARGET_VOTER_COUNT, VoterRank,
-    can_become_voter,
+    GenesisRecord, GroupRequest, GroupResponse, MIN_VOTER_COUNT, TARGET_VOTER_COUNT, rank_founders,
 };
 use heronfs_proto::control::{Answer, Request, Response, Subject};
 use heronfs_proto::index::{
     DeletedVolume, IndexError, Mutation, Outcome, Query, Reply, VolumeRecord,
 };
 use heronfs_proto::path::Name;
-use heronfs_proto::ring::PeerInfo;
-use heronfs_proto::{
-    BootTime, Contact, FeatureLevel, Incarnation, PeerId, RingKey, Role, VolumeId,
-};
+use heronfs_proto::{BootTime, Contact, FeatureLevel, PeerId, RingKey, Role, VolumeId};
 use heronfs_routing::Group;
 use tokio::time::{sleep, timeout};
 
@@ -254,30 +249,11 @@ impl Client {
 
     /// Returns up to [`RESERVATION_COUNT`] reachable peers among `contacts`, the best voters first.
     async fn select_founders(&self, key: RingKey, contacts: Vec<Contact>) -> Vec<Contact> {
-        let describe_peer = |contact: Contact| async move {
-            let summary = self.get_peer_status(contact).await.ok()?.summary;
-            Some(Arc::new(PeerInfo {
-                zone: summary.zone,
-                host_id: BuildHasherDefault::<DefaultHasher>::new().hash_one(contact.address.ip()),
-                leaving: summary.is_leaving,
-                retiring: summary.is_retiring,
-                stability: if summary.is_stable { 100 } else { 0 },
-                ..PeerInfo::new(contact, Incarnation(0))
-            }))
+        let get_summary = |contact: Contact| async move {
+            Some(PeerSummary { contact, ..self.get_peer_status(contact).await.ok()?.summary })
         };
-        let peers = join_all(contacts.into_iter().map(describe_peer)).await;
-        let swarm: Vec<_> = peers.into_iter().flatten().collect();
-        let (mut founders, mut founder_ids) = (Vec::new(), Vec::new());
-        while founders.len() < RESERVATION_COUNT
-            && let Some(best) = swarm
-                .iter()
-                .filter(|peer| can_become_voter(peer) && !founders.contains(&peer.contact))
-                .min_by_key(|peer| VoterRank::new(key, &swarm, &founder_ids, peer))
-        {
-            founders.push(best.contact);
-            founder_ids.push(best.peer_id());
-        }
-        founders
+        let summaries = join_all(contacts.into_iter().map(get_summary)).await;
+        rank_founders(key, summaries.into_iter().flatten(), RESERVATION_COUNT)
     }
 
     /// Sends `record` to all its voters until a group with its key answers reads. Returns `false` if

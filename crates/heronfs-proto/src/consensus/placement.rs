@@ -1,10 +1,12 @@
 //! The order in which peers become voters, for the founders of a group and for its leader.
 
 use std::cmp::Reverse;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 
+use crate::admin::PeerSummary;
 use crate::ring::PeerInfo;
-use crate::{PeerId, RingKey};
+use crate::{Contact, Incarnation, PeerId, RingKey};
 
 /// Voters preferably are among this many peers on each side of the key, so that they stay in its swarm.
 const CANDIDATE_COUNT_PER_SIDE: usize = 8;
@@ -50,6 +52,37 @@ impl VoterRank {
             distance: key.distance_to(peer.peer_id().ring_key()),
         }
     }
+}
+
+/// Returns the best `max_count` voters for the new group `key` among the members of its swarm, in order.
+pub fn rank_founders(
+    key: RingKey,
+    members: impl IntoIterator<Item = PeerSummary>,
+    max_count: usize,
+) -> Vec<Contact> {
+    let describe_peer = |summary: PeerSummary| {
+        let address = summary.contact.address.ip();
+        Arc::new(PeerInfo {
+            zone: summary.zone,
+            host_id: BuildHasherDefault::<DefaultHasher>::new().hash_one(address),
+            leaving: summary.is_leaving,
+            retiring: summary.is_retiring,
+            stability: if summary.is_stable { 100 } else { 0 },
+            ..PeerInfo::new(summary.contact, Incarnation(0))
+        })
+    };
+    let swarm: Vec<_> = members.into_iter().map(describe_peer).collect();
+    let (mut founders, mut founder_ids) = (Vec::new(), Vec::new());
+    while founders.len() < max_count
+        && let Some(best) = swarm
+            .iter()
+            .filter(|peer| can_become_voter(peer) && !founders.contains(&peer.contact))
+            .min_by_key(|peer| VoterRank::new(key, &swarm, &founder_ids, peer))
+    {
+        founders.push(best.contact);
+        founder_ids.push(best.peer_id());
+    }
+    founders
 }
 
 /// Returns whether `peer` accepts a new role as a voter.

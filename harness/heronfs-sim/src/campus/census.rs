@@ -17,6 +17,12 @@ pub struct Census {
     pub unreadable_files: BTreeSet<u64>,
     /// The times that a count fell to a value below `repair_threshold`.
     pub missing_copy_count: u64,
+    /// The pulls of a chunk that had at least 3 live copies: moves and refills, and no repairs.
+    pub moved_chunk_count: u64,
+    /// The pulls of a chunk by a peer that had dropped it, which indicate an oscillation.
+    pub repeated_pull_count: u64,
+    /// The chunks that each peer has dropped, by segment index.
+    dropped_chunks: BTreeMap<(HostId, usize), ChunkBitmap>,
     repair_threshold: u8,
     /// The indexes of the segments that may have a chunk with one copy.
     endangered_segments: BTreeSet<usize>,
@@ -39,6 +45,9 @@ impl Census {
             histogram,
             unreadable_files: BTreeSet::new(),
             missing_copy_count: 0,
+            moved_chunk_count: 0,
+            repeated_pull_count: 0,
+            dropped_chunks: BTreeMap::new(),
             repair_threshold,
             endangered_segments: BTreeSet::new(),
         }
@@ -56,20 +65,38 @@ impl Census {
         self.hosts.iter().filter(|host| host.version.is_some()).count()
     }
 
-    /// Returns, for each peer that has the only live copy of a chunk, the number of such files.
-    pub fn count_endangered_files(&mut self, dataset: &Dataset) -> Vec<(HostId, usize)> {
-        self.endangered_segments.retain(|&index| self.counts[index].contains(&1));
-        let count_files = |host: &HostSnapshot| {
-            let is_sole_holder = |index: &&usize| {
-                let chunks = host.segments.get(index).copied().unwrap_or(0);
-                let mut counts = self.counts[**index].iter().enumerate();
-                chunks != 0 && counts.any(|(bit, &count)| count == 1 && chunks >> bit & 1 == 1)
-            };
-            let indexes = self.endangered_segments.iter().filter(is_sole_holder);
-            BTreeSet::from_iter(indexes.map(|&index| dataset.segments[index].0.blob_id)).len()
+    /// Counts the files that have a chunk without a live copy now.
+    pub fn count_unavailable_files(&self, dataset: &Dataset) -> usize {
+        let is_unavailable = |index: usize| {
+            self.select_chunks(index, |count| count == 0) & dataset.segments[index].1 != 0
         };
-        let file_counts = (0..).map(HostId).zip(self.hosts.iter().map(count_files));
-        file_counts.filter(|&(_, file_count)| file_count > 0).collect()
+        dataset.files.iter().filter(|&indexes| indexes.clone().any(is_unavailable)).count()
+    }
+
+    /// Returns, for each peer that has the only live copy of a chunk, the number of such files.
+    pub fn count_endangered_files(
+        &mut self,
+        simulation: &Simulation,
+        dataset: &Dataset,
+    ) -> Vec<(HostId, usize)> {
+        self.endangered_segments.retain(|&index| self.counts[index].contains(&1));
+        let mut host_files = BTreeMap::<HostId, BTreeSet<u64>>::new();
+        for &index in &self.endangered_segments {
+            let segment_id = dataset.segments[index].0;
+            let single_chunks = self.select_chunks(index, |count| count == 1);
+            for (host_id, chunks) in simulation.list_segment_copies(segment_id) {
+                if chunks & single_chunks != 0 && simulation.is_running(host_id) {
+                    host_files.entry(host_id).or_default().insert(segment_id.blob_id.sequence);
+                }
+            }
+        }
+        host_files.into_iter().map(|(host_id, files)| (host_id, files.len())).collect()
+    }
+
+    /// Returns the chunks of the segment at `index` whose count satisfies `predicate`.
+    fn select_chunks(&self, index: usize, predicate: impl Fn(u8) -> bool) -> ChunkBitmap {
+        let bits = self.counts[index].iter().enumerate();
+        bits.fold(0, |chunks, (bit, &count)| chunks | ChunkBitmap::from(predicate(count)) << bit)
     }
 
     /// Counts the copies of the segments that have changed on any peer since the last call.
@@ -89,14 +116,34 @@ impl Census {
                     Some((dataset.find_segment(segment_id)?, chunks))
                 })
                 .collect();
-            let previous = &self.hosts[host_id.0].segments;
-            let indexes = segments.keys().chain(previous.keys());
-            changed_indexes.extend(indexes.filter(|it| segments.get(it) != previous.get(it)));
-            self.hosts[host_id.0] = HostSnapshot { version, segments };
+            let snapshot = HostSnapshot { version, segments };
+            let previous = std::mem::replace(&mut self.hosts[host_id.0], snapshot);
+            let segments = &self.hosts[host_id.0].segments;
+            let indexes: BTreeSet<_> = (segments.keys().chain(previous.segments.keys()).copied())
+                .filter(|index| segments.get(index) != previous.segments.get(index))
+                .collect();
+            if version.is_some() && previous.version.is_some() {
+                for &index in &indexes {
+                    let previous_chunks = previous.segments.get(&index).copied().unwrap_or(0);
+                    self.record_transfers(host_id, index, previous_chunks);
+                }
+            }
+            changed_indexes.extend(indexes);
         }
         for index in changed_indexes {
             self.recount_segment(simulation, dataset, index);
         }
+    }
+
+    /// Classifies the pulls and drops of a running peer in one segment, before it is recounted.
+    fn record_transfers(&mut self, host_id: HostId, index: usize, previous_chunks: ChunkBitmap) {
+        let chunks = self.hosts[host_id.0].segments.get(&index).copied().unwrap_or(0);
+        let pulled_chunks = chunks & !previous_chunks;
+        let moved_chunks = pulled_chunks & self.select_chunks(index, |count| count >= MIN_COPIES);
+        self.moved_chunk_count += u64::from(moved_chunks.count_ones());
+        let dropped_chunks = self.dropped_chunks.entry((host_id, index)).or_default();
+        self.repeated_pull_count += u64::from((pulled_chunks & *dropped_chunks).count_ones());
+        *dropped_chunks |= previous_chunks & !chunks;
     }
 
     fn recount_segment(&mut self, simulation: &Simulation, dataset: &Dataset, index: usize) {

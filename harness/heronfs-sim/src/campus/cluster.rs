@@ -6,14 +6,16 @@ use heronfs_check::figures::{Histogram, Sample};
 use heronfs_proto::{ChunkSize, Incarnation, MIN_COPIES, VolumeId};
 use heronfs_replica::{Policy, ReplicaConfig};
 use heronfs_ring::{NEAR_NEIGHBORS_PER_SIDE, PeerInfo};
+use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
 
 use super::census::Census;
 use super::dataset::Dataset;
-use super::options::{CampusOptions, PolicyName};
+use super::options::{CampusOptions, PolicyName, Schedule};
 use super::probes::{VOLUME_NAMES, create_volumes};
 use super::readers::MeasuredJobs;
 use crate::data_plane::Profile;
-use crate::{HostId, PeerSettings, Simulation, SimulationConfig};
+use crate::{HostId, OperationHandle, PeerSettings, Simulation, SimulationConfig};
 
 pub const STEP: Duration = Duration::from_secs(1);
 /// A measured job starts its next read at a multiple of this.
@@ -149,6 +151,28 @@ impl Campus {
         }
     }
 
+    /// Advances in steps until all `handles` have a result, and returns the results.
+    pub fn wait_for_operations<T>(&mut self, handles: Vec<OperationHandle<T>>) -> Vec<T> {
+        while !handles.iter().all(OperationHandle::is_finished) {
+            self.advance_to(self.simulation.now() + STEP);
+        }
+        handles.into_iter().map(|handle| self.simulation.wait_for_operation(handle)).collect()
+    }
+
+    /// Applies `action` to each host at its time, and returns the last time.
+    pub fn run_schedule(
+        &mut self,
+        schedule: &Schedule,
+        action: impl Fn(&mut Self, HostId),
+    ) -> Duration {
+        let start_time = self.simulation.now();
+        for &(offset, host_id) in schedule {
+            self.advance_to(start_time + offset);
+            action(self, host_id);
+        }
+        self.simulation.now()
+    }
+
     /// Cuts a peer's power. The census runs at that instant, so it misses no outage of a chunk.
     pub fn power_off(&mut self, host_id: HostId) {
         self.census.update_counts(&self.simulation, &self.dataset);
@@ -164,6 +188,15 @@ impl Campus {
     pub fn count_changes(&self) -> u64 {
         let counters = self.simulation.counters();
         counters.pulled_chunk_count + counters.dropped_chunk_count
+    }
+
+    /// Counts the chunks that are on no disk, whether its peer runs or not.
+    pub fn count_lost_chunks(&self) -> u32 {
+        let count_lost = |&(segment_id, chunks): &(_, u64)| {
+            let copies = self.simulation.list_segment_copies(segment_id);
+            copies.fold(chunks, |lost, (_, held)| lost & !held).count_ones()
+        };
+        self.dataset.segments.iter().map(count_lost).sum()
     }
 
     fn report_busy_links(&mut self) {
@@ -185,7 +218,8 @@ impl Campus {
             *total += chunk_count * STEP.as_secs();
         }
         if self.census.histogram[1] > 0 {
-            self.exposures.push((now, self.census.count_endangered_files(&self.dataset)));
+            self.exposures
+                .push((now, self.census.count_endangered_files(&self.simulation, &self.dataset)));
         }
         if self.census.count_out_of_range() > 0 {
             self.last_out_of_range_time = now;
@@ -203,6 +237,16 @@ impl Campus {
             tracing::info!(sample = ?self.timeline.last());
         }
     }
+}
+
+/// Draws a time within `window` for each host. `random` is not the simulator's generator, so that
+/// the times do not depend on the product's code.
+pub fn draw_schedule(host_ids: &[HostId], window: Duration, random: &mut ChaCha8Rng) -> Schedule {
+    let window = window.max(Duration::from_nanos(1));
+    let mut schedule: Schedule =
+        host_ids.iter().map(|&id| (random.random_range(Duration::ZERO..window), id)).collect();
+    schedule.sort();
+    schedule
 }
 
 /// Gives each of `peers`, which are in ring order, the neighbors that it had when the data was
@@ -230,7 +274,7 @@ fn build_settings(
     } else {
         (mean_bytes * 4.0).max(MIN_CAPACITY_BYTES)
     };
-    let zone = index.checked_rem(options.buildings).map(|building| format!("building-{building}"));
+    let zone = options.get_building(HostId(index)).map(|building| format!("building-{building}"));
     PeerSettings {
         zone: zone.unwrap_or_default(),
         capacity_bytes: capacity_bytes as u64,

@@ -1,15 +1,24 @@
-//! Scenarios of thousands of peers with full-size data: nights, mornings and days.
+//! Scenarios of thousands of peers with full-size data: nights, mornings, days and larger outages.
 
 mod census;
 mod cluster;
 mod dataset;
 mod day;
+mod habits;
 mod idle;
 mod night;
 mod options;
+mod outage;
 mod probes;
 mod readers;
+mod risk;
+mod volumes;
 
+use std::fs::File;
+use std::io::Write;
+use std::time::Instant;
+
+use anyhow::Context;
 use heronfs_check::figures::Report;
 use rayon::prelude::*;
 
@@ -20,6 +29,7 @@ use options::Scenario;
 fn run_scenario(options: &Options, seed: u64) -> Report {
     match &options.scenario {
         Scenario::Night(night) => night::run_night(&options.campus, night, seed),
+        Scenario::Outage(outage) => outage::run_outage(&options.campus, outage, seed),
         Scenario::Day(day) => day::run_day(&options.campus, day, seed),
         Scenario::Idle => idle::run_idle(&options.campus, seed),
     }
@@ -29,12 +39,28 @@ fn run_scenario(options: &Options, seed: u64) -> Report {
 pub fn run_seeds(options: &Options) -> anyhow::Result<Vec<Report>> {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(options.threads).build()?;
     let seeds = options.first_seed..options.first_seed + options.seeds;
+    let create_file =
+        |path| File::create(path).with_context(|| format!("cannot create --json {path:?}"));
+    let json_file = options.json.as_ref().map(create_file).transpose()?;
     let run_seed = |seed| {
+        let start_time = Instant::now();
         let report = run_scenario(options, seed);
         eprintln!("seed {seed}: {report}");
-        report
+        if let Some(mut file) = json_file.as_ref() {
+            let line = serde_json::json!({
+                "seed": seed,
+                "run_seconds": start_time.elapsed().as_secs(),
+                "figures": serde_json::Map::from_iter(
+                    report.list_figures().map(|(name, value)| (name.to_owned(), value.into()))
+                ),
+                "violations": report.violations,
+            });
+            file.write_all(format!("{line}\n").as_bytes())?;
+        }
+        Ok(report)
     };
-    let reports: Vec<_> = pool.install(|| seeds.par_bridge().map(run_seed).collect());
+    let reports: Vec<_> =
+        pool.install(|| seeds.par_bridge().map(run_seed).collect::<anyhow::Result<_>>())?;
     if let Some((path, report)) = options.timeline.as_ref().zip(reports.first()) {
         std::fs::write(path, report.format_timeline())?;
     }
@@ -85,6 +111,32 @@ mod tests {
         assert!(report.get_figure("read_gb_per_s") > 15.0 * 0.115, "{report}");
         assert!(report.get_figure("repair_tb") > 0.0, "{report}");
         assert_eq!(report.get_figure("chunks_below_three_after_5_min"), 0.0, "{report}");
+    }
+
+    #[test]
+    fn instant_holiday_makes_files_and_volumes_unavailable_until_the_return() {
+        let report = run_command(
+            "outage holiday --day-one --window-seconds 0 --volumes 12 --idle-seconds 5 --with-return",
+        );
+        for name in ["unavailable_files", "unavailable_volumes", "repair_tb", "return_drop_tb"] {
+            assert!(report.get_figure(name) > 0.0, "{name}: {report}");
+        }
+        let file_count = report.get_figure("unavailable_files");
+        assert_eq!(report.get_figure("unavailable_files_at_end"), file_count, "{report}");
+        for name in ["chunks_out_of_range_at_end", "later_pulls_and_drops", "lost_chunks"] {
+            assert_eq!(report.get_figure(name), 0.0, "{name}: {report}");
+        }
+    }
+
+    #[test]
+    fn power_cut_fails_every_volume_and_loses_no_chunk() {
+        let report =
+            run_command("outage power-cut --window-seconds 600 --volumes 6 --idle-seconds 5");
+        assert_eq!(report.get_figure("unavailable_files"), 30.0, "{report}");
+        assert_eq!(report.get_figure("unavailable_volumes"), 6.0, "{report}");
+        assert!(report.get_figure("unavailable_files_at_end") < 15.0, "{report}");
+        assert!(report.get_figure("unavailable_volumes_at_end") < 6.0, "{report}");
+        assert_eq!(report.get_figure("lost_chunks"), 0.0, "{report}");
     }
 
     #[test]

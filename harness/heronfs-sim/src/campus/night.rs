@@ -8,10 +8,11 @@ use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::cluster::{Campus, STEP};
-use super::options::{CampusOptions, Departures, NightOptions, Schedule};
+use super::cluster::{Campus, draw_schedule};
+use super::options::{CampusOptions, Departures, NightOptions};
 use super::probes::Probes;
 use super::readers::START_SPREAD;
+use super::risk::estimate_window_risk;
 use crate::{HostId, SimulationConfig};
 
 /// Counts must be in range this long after the last departure, and after the last return.
@@ -58,35 +59,11 @@ fn select_departures(
             host_ids.retain(|&host_id| random.random_bool(get_absence_probability(night, host_id)))
         }
         Departures::Building => {
-            let get_building = |host_id: &HostId| host_id.0.checked_rem(options.buildings);
-            let building = get_building(&host_ids[0]);
-            host_ids.retain(|host_id| get_building(host_id) == building);
+            let building = options.get_building(host_ids[0]);
+            host_ids.retain(|&host_id| options.get_building(host_id) == building);
         }
     }
     host_ids
-}
-
-/// Draws a time within `window` for each host. `random` is not the simulator's generator, so that
-/// the times do not depend on the product's code.
-fn draw_schedule(host_ids: &[HostId], window: Duration, random: &mut ChaCha8Rng) -> Schedule {
-    let mut schedule: Schedule =
-        host_ids.iter().map(|&id| (random.random_range(Duration::ZERO..window), id)).collect();
-    schedule.sort();
-    schedule
-}
-
-/// Applies `action` to each host at its time, and returns the last time.
-fn run_schedule(
-    campus: &mut Campus,
-    schedule: &Schedule,
-    action: impl Fn(&mut Campus, HostId),
-) -> Duration {
-    let start_time = campus.simulation.now();
-    for &(offset, host_id) in schedule {
-        campus.advance_to(start_time + offset);
-        action(campus, host_id);
-    }
-    campus.simulation.now()
 }
 
 pub fn run_night(options: &CampusOptions, night: &NightOptions, seed: u64) -> Report {
@@ -96,7 +73,7 @@ pub fn run_night(options: &CampusOptions, night: &NightOptions, seed: u64) -> Re
     let mut campus =
         Campus::start(options, SimulationConfig::new(seed), |host_id| stabilities[host_id.0]);
     let window = match night.departures {
-        Departures::Building => Duration::from_nanos(1),
+        Departures::Building => Duration::ZERO,
         _ => Duration::from_secs(night.window_seconds),
     };
     let mut report = Report::default();
@@ -110,7 +87,7 @@ pub fn run_night(options: &CampusOptions, night: &NightOptions, seed: u64) -> Re
     campus.advance_to(campus.simulation.now() + START_SPREAD);
     let start_time = campus.simulation.now();
     let last_departure_time =
-        run_schedule(&mut campus, schedule, |campus, host_id| match night.departures {
+        campus.run_schedule(schedule, |campus, host_id| match night.departures {
             Departures::Notice => campus.simulation.terminate_peer(host_id),
             _ => campus.power_off(host_id),
         });
@@ -153,29 +130,19 @@ pub fn run_night(options: &CampusOptions, night: &NightOptions, seed: u64) -> Re
         campus.census.unreadable_files.len() as f64,
         max_unreadable_count,
     );
-    report.check_figure("lost_chunks", count_lost_chunks(&campus) as f64, 0.0);
+    report.check_figure("lost_chunks", campus.count_lost_chunks() as f64, 0.0);
     report.timeline = campus.timeline;
     report
 }
 
-/// Reports the expected outages of the shutdown that began at `start_time`: the time for which each
-/// peer had the only live copy of a chunk, times the rate at which a running peer departs. These
-/// figures vary much less between seeds than the outages themselves.
+/// Reports the expected outages of the shutdown that began at `start_time`.
 fn report_risk(campus: &Campus, night: &NightOptions, start_time: Duration, report: &mut Report) {
-    let (mut file_count, mut multiple_file_count) = (0.0, 0.0);
-
-    for (time, file_counts) in &campus.exposures {
-        let elapsed_seconds = time.saturating_sub(start_time).as_secs_f64();
-        for &(host_id, count) in file_counts {
-            let rate = get_absence_probability(night, host_id) / night.window_seconds as f64;
-            let probability = rate * STEP.as_secs_f64() / (1.0 - rate * elapsed_seconds);
-            file_count += probability * count as f64;
-            multiple_file_count += if count > 1 { probability } else { 0.0 };
-        }
-    }
-    report.add_figure("expected_unreadable_files_per_1000_nights", 1000.0 * file_count);
-    report
-        .add_figure("expected_outages_of_two_files_per_1000_nights", 1000.0 * multiple_file_count);
+    let window = Duration::from_secs(night.window_seconds);
+    let risk =
+        estimate_window_risk(campus, start_time, window, |id| get_absence_probability(night, id));
+    report.add_figure("expected_unreadable_files_per_1000_nights", 1000.0 * risk.file_count);
+    let outage_count = 1000.0 * risk.multiple_file_count;
+    report.add_figure("expected_outages_of_two_files_per_1000_nights", outage_count);
 }
 
 fn report_night(
@@ -223,7 +190,7 @@ fn run_morning(
     let night_bytes = campus.count_pulled_bytes();
     let schedule = draw_schedule(host_ids, window, random);
     let last_return_time =
-        run_schedule(campus, &schedule, |campus, host_id| campus.simulation.start_peer(host_id));
+        campus.run_schedule(&schedule, |campus, host_id| campus.simulation.start_peer(host_id));
     campus.advance_to(last_return_time + SETTLE_TIMEOUT);
     let get_seconds = |time: Duration| time.saturating_sub(last_return_time).as_secs_f64().ceil();
     report.add_figure("morning_pull_tb", (campus.count_pulled_bytes() - night_bytes) as f64 / 1e12);
@@ -241,13 +208,4 @@ fn restart_peer(campus: &mut Campus, host_id: HostId) {
     campus.power_off(host_id);
     campus.advance_to(campus.simulation.now() + Duration::from_secs(20));
     campus.simulation.start_peer(host_id);
-}
-
-/// Counts the chunks that are on no disk, whether its peer runs or not.
-fn count_lost_chunks(campus: &Campus) -> u32 {
-    let count_lost = |&(segment_id, chunks): &(_, u64)| {
-        let copies = campus.simulation.list_segment_copies(segment_id);
-        copies.fold(chunks, |lost, (_, held)| lost & !held).count_ones()
-    };
-    campus.dataset.segments.iter().map(count_lost).sum()
 }

@@ -25,11 +25,14 @@ pub struct Options {
     /// Writes the copy counts and the repair traffic of one run over time to this CSV file.
     #[arg(long)]
     pub timeline: Option<PathBuf>,
+    /// Writes each run's seed, figures and violations to this file, as one line of JSON.
+    #[arg(long)]
+    pub json: Option<PathBuf>,
     #[command(subcommand)]
     pub(super) scenario: Scenario,
 }
 
-#[derive(Debug, Args)]
+#[derive(Clone, Debug, Args)]
 pub struct CampusOptions {
     /// The number of peers, each on a 1 Gbit/s link.
     #[arg(long, default_value_t = 4000, value_parser = clap::value_parser!(u32).range(20..))]
@@ -48,8 +51,9 @@ pub struct CampusOptions {
     #[arg(long, default_value_t = 26_667, value_parser = clap::value_parser!(u64).range(1..))]
     pub chunk_read_micros: u64,
     /// The number of buildings, each a zone with a 10 Gbit/s uplink; 0 for a flat network.
-    #[arg(long, default_value_t = 0)]
-    pub buildings: usize,
+    /// The default is 40 for `outage`, and 0 otherwise.
+    #[arg(long)]
+    pub buildings: Option<usize>,
     /// Sizes the disks 4:2:1 and half full in all, instead of equal and a quarter full.
     #[arg(long)]
     pub uneven_disks: bool,
@@ -59,6 +63,13 @@ pub struct CampusOptions {
     /// The rules of replica control.
     #[arg(long, value_enum, default_value_t = PolicyName::PullBelowThree)]
     pub policy: PolicyName,
+}
+
+impl CampusOptions {
+    /// Returns the building of a peer, or `None` in a flat network.
+    pub fn get_building(&self, host_id: HostId) -> Option<usize> {
+        host_id.0.checked_rem(self.buildings?)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -72,6 +83,8 @@ pub enum PolicyName {
 pub enum Scenario {
     /// Peers power off, stay off for 5 minutes, and return.
     Night(NightOptions),
+    /// Peers with power habits lose power together.
+    Outage(OutageOptions),
     /// Laptops come and go every few minutes.
     Day(DayOptions),
     /// Nothing fails. Reports the cost of an idle peer.
@@ -122,6 +135,56 @@ pub enum Departures {
     Habit,
     /// All peers of one building lose power at once.
     Building,
+}
+
+#[derive(Debug, Args)]
+pub struct OutageOptions {
+    /// Which peers lose power.
+    #[arg(value_enum)]
+    pub kind: Outage,
+    /// Replaces the duration of the shutdown, or of the return after a power cut.
+    #[arg(long)]
+    pub window_seconds: Option<u64>,
+    /// Writes the data and creates the volumes before any peer has an uptime history.
+    #[arg(long)]
+    pub day_one: bool,
+    /// The share of the peers that are always on.
+    #[arg(long, default_value_t = 0.35, value_parser = parse_share)]
+    pub always_on_share: f64,
+    /// The number of volumes.
+    #[arg(long, default_value_t = 200)]
+    pub volumes: usize,
+    /// How long the campus runs with its uptime histories before the outage.
+    #[arg(long, default_value_t = 30)]
+    pub idle_seconds: u64,
+    /// The longest wait for the counts to settle, after the outage and after the return.
+    #[arg(long, default_value_t = 1800)]
+    pub max_settle_seconds: u64,
+    /// Starts the absent peers within 10 minutes afterwards, as on a Monday morning.
+    #[arg(long)]
+    pub with_return: bool,
+}
+
+fn parse_share(text: &str) -> anyhow::Result<f64> {
+    let share = text.parse()?;
+    anyhow::ensure!((0.0..=1.0).contains(&share), "share {share} is not between 0 and 1");
+    Ok(share)
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Outage {
+    /// 20% of the peers, by their habits, at once.
+    Weeknight,
+    /// 43% in 60 s.
+    Weekend,
+    /// 60% in 600 s.
+    Holiday,
+    /// A weeknight and all peers of 4 buildings, at once.
+    WeeknightAndBuildings,
+    /// All peers. 38% start within 5 minutes and the others over 8 hours, of which 4 are simulated.
+    PowerCut,
+    /// 20% in 600 s, on a campus without habits.
+    RandomNight,
 }
 
 #[derive(Debug, Args)]

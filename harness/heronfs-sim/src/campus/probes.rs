@@ -12,7 +12,7 @@ use super::cluster::Campus;
 use crate::{ClientIo, OperationHandle, Simulation};
 
 pub const VOLUME_NAMES: [&str; 4] = ["optics", "genomics", "seismic", "imaging"];
-const RETENTION: Duration = Duration::from_secs(7 * 24 * 3600);
+pub const RETENTION: Duration = Duration::from_secs(7 * 24 * 3600);
 const READ_INTERVAL: Duration = Duration::from_millis(100);
 const WRITE_INTERVAL: Duration = Duration::from_secs(2);
 /// A stall of an index is longer than its longest query by at most this.
@@ -75,16 +75,8 @@ impl Probes {
 
     pub fn finish(self, campus: &mut Campus, report: &mut Report) {
         self.is_stopped.replace(true);
-        let [reads, writes, queries] =
-            [vec![self.reader], self.writers, self.queriers].map(|clients| {
-                while !clients.iter().all(OperationHandle::is_finished) {
-                    campus.advance_to(campus.simulation.now() + WRITE_INTERVAL);
-                }
-                let outcomes = clients
-                    .into_iter()
-                    .flat_map(|client| campus.simulation.wait_for_operation(client));
-                outcomes.collect::<Outcomes>()
-            });
+        let [reads, writes, queries] = [vec![self.reader], self.writers, self.queriers]
+            .map(|clients| campus.wait_for_operations(clients).concat());
         let count_failures = |outcomes: &Outcomes| {
             outcomes.iter().filter(|(_, is_success)| !is_success).count() as f64
         };

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use heronfs_proto::VolumeId;
 use heronfs_proto::consensus::{
-    GenesisRecord, GroupRequest, GroupResponse, MIN_VOTER_COUNT, TARGET_VOTER_COUNT,
+    GenesisRecord, GroupRequest, GroupResponse, MIN_VOTER_COUNT, TARGET_VOTER_COUNT, rank_founders,
 };
 use heronfs_proto::control::{Answer, Request, Response, Subject};
 use heronfs_proto::index::Mutation;
@@ -49,13 +49,16 @@ impl ClientIo {
         let volume_id =
             VolumeId::new(name.as_ref().map_or("", Name::as_str), self.create_random().random());
         let key = volume_id.ring_key();
-        let Ok(Answer::Peers(mut voters)) =
-            self.look_up(Subject::Swarm(key), MIN_VOTER_COUNT).await
+        let Ok(Answer::Peers(members)) = self.look_up(Subject::Swarm(key), MIN_VOTER_COUNT).await
         else {
             panic!("the swarm of {key:?} was not found");
         };
-        voters.sort_by_key(|peer| peer.peer_id.ring_key().distance_to(key));
-        voters.truncate(TARGET_VOTER_COUNT);
+        let get_summary = |(contact, response)| match response {
+            Response::Status(status) => status.summary,
+            _ => panic!("{contact:?} answers a status request with {response:?}"),
+        };
+        let statuses = self.call_peers(&members, Request::GetStatus).await;
+        let voters = rank_founders(key, statuses.into_iter().map(get_summary), TARGET_VOTER_COUNT);
         let responses =
             self.call_peers(&voters, Request::Group(GroupRequest::Reserve(volume_id))).await;
         let reserved = Response::Group(GroupResponse::Reserved);
