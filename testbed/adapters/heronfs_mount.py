@@ -48,6 +48,6 @@ class HeronfsMountAdapter(heronfs.HeronfsAdapter):
         path = host.directory / "mount"
         if not path.is_mount():
             path.mkdir(exist_ok=True)
-            host.start_daemon(self._build_client_argv(host, "mount", str(path)))
+            host.start_daemon(self.build_client_argv(host, "mount", str(path)))
             wait_until(path.is_mount, f"mount on host {host.index}")
         return path / heronfs.VOLUME

@@ -65,6 +65,6 @@ class HeronfsS3Adapter(HeronfsAdapter):
         with self._locks[host.index]:
             if not is_listening(host):
                 keys = {"HERONFS_S3_ACCESS_KEY": KEY, "HERONFS_S3_SECRET_KEY": KEY}
-                host.start_daemon(self._build_client_argv(host, "s3", "--listen", address), keys)
+                host.start_daemon(self.build_client_argv(host, "s3", "--listen", address), keys)
                 wait_until(lambda: is_listening(host), f"S3 endpoint on host {host.index}")
         return f"http://{address}/{VOLUME}"

@@ -43,7 +43,7 @@ class CachingAdapter(HeronfsMountAdapter, heronfs_s3.HeronfsS3Adapter):
 
     def build_read_argv(self, host: Host, interface: str, name: str) -> list[str]:
         if interface == "cat":
-            return self._build_client_argv(host, "cat", f"/{VOLUME}/{name}")
+            return self.build_client_argv(host, "cat", f"/{VOLUME}/{name}")
         return ["dd", f"if={self.get_directory(host, interface) / name}", "bs=1M", "status=none"]
 
     def get_directory(self, host: Host, interface: str) -> Path:
@@ -56,7 +56,7 @@ class CachingAdapter(HeronfsMountAdapter, heronfs_s3.HeronfsS3Adapter):
             gateway, key = self.cluster.peers[-1], heronfs_s3.KEY
             address = f"{gateway.address}:{heronfs_s3.ADDRESS[1]}"
             gateway.start_daemon(
-                self._build_client_argv(gateway, "s3", "--listen", address),
+                self.build_client_argv(gateway, "s3", "--listen", address),
                 {"HERONFS_S3_ACCESS_KEY": key, "HERONFS_S3_SECRET_KEY": key},
             )
             argv = ["rclone", "mount", f":s3:{VOLUME}", str(path), "--s3-provider=Other"]
@@ -75,7 +75,7 @@ class CacheBenchmark:
         self._source, self._size = self._cluster.directory / "file", file_mib * MIB
         self._checksum = write_content("cache", self._size, self._source)
         writer = self._cluster.peers[-1]
-        put = adapter._build_client_argv(writer, "put", str(self._source), f"/{VOLUME}/file")
+        put = adapter.build_client_argv(writer, "put", str(self._source), f"/{VOLUME}/file")
         writer.run_command(put, READ_TIMEOUT_S)
 
     def run_passes(self) -> None:
