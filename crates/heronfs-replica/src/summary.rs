@@ -18,6 +18,8 @@ pub(crate) struct Totals {
     copy_histogram: [u64; COPY_HISTOGRAM_BUCKETS],
     /// The lowest copy count of each segment that is below the minimum.
     low_counts: BTreeMap<SegmentId, u8>,
+    /// Before that, the view lacks holders, and the local peer is nearest to the keys of others.
+    has_had_stable_view: bool,
 }
 
 impl ReplicaControl {
@@ -29,7 +31,10 @@ impl ReplicaControl {
         CopySummary { copy_histogram: self.totals.copy_histogram, segments_at_risk }
     }
 
+    /// A segment keeps its previous counts, at first none, while the snapshot of a member is due.
+    /// Its decisions wait for the same snapshot, so it is evaluated again afterwards.
     pub(crate) fn update_totals(&mut self, now: BootTime, view: &View, index: SegmentIndex) {
+        self.totals.has_had_stable_view |= view.is_view_stable();
         let segment = &self.table[index];
         let mut histogram = SegmentHistogram::default();
         if !segment.is_dead && self.is_nearest(segment.key) {
@@ -37,6 +42,12 @@ impl ReplicaControl {
             for (count, chunk_count) in (0..).zip(&mut histogram) {
                 let chunks = census.select_below(count + 1) & census.counts.select_at_least(count);
                 *chunk_count = chunks.count_ones() as u8;
+            }
+            let has_all_records = |swarm| self.subscriber.has_all_records(segment.key, swarm);
+            let is_complete = self.totals.has_had_stable_view
+                && view.get_swarm(segment.key).is_some_and(has_all_records);
+            if !is_complete && histogram != SegmentHistogram::default() {
+                return;
             }
         }
         let segment_id = segment.id;

@@ -131,3 +131,28 @@ fn group_of_five_tolerates_two_failures_soon_after_a_disk_is_writable_again() {
     assert_eq!(cluster.read("file").unwrap(), Some(file));
     cluster.put("other", 1).unwrap();
 }
+
+#[test]
+fn returning_peers_report_no_count_from_incomplete_gossip() {
+    const FILE_COUNT: u64 = 60;
+    let mut cluster = Cluster::start(1, 30);
+    let files: Vec<_> =
+        (0..FILE_COUNT).map(|it| cluster.put(&it.to_string(), 1).unwrap()).collect();
+    cluster.wait_for_settled_copies(&files);
+    let count_chunks = |simulation: &Simulation, copy_counts: std::ops::Range<usize>| {
+        let cores = simulation.list_peers().into_iter().filter_map(|id| simulation.get_core(id));
+        let histograms = cores.map(|core| core.replica().summarize_copies().copy_histogram);
+        histograms.map(|it| it[copy_counts.clone()].iter().sum::<u64>()).sum::<u64>()
+    };
+    // With 3 peers absent, every chunk has 3 live copies throughout.
+    for host_ids in cluster.list_peers()[3..12].chunks(3) {
+        cluster.apply_to_each(host_ids, Simulation::kill_peer);
+        cluster.advance_time(20 * SECOND);
+        cluster.apply_to_each(host_ids, Simulation::start_peer);
+        for _ in 0..1000 {
+            assert_eq!(count_chunks(&cluster, 0..3), 0, "at {:?}", cluster.now());
+            cluster.advance_time(SECOND / 100);
+        }
+        assert_eq!(count_chunks(&cluster, 6..7), FILE_COUNT);
+    }
+}
