@@ -222,6 +222,45 @@ def test_unavailable_indexes_do_not_hide_an_unreadable_file_of_another(browser, 
                 wait_for_text(browser, "#files", f"/{volume}/{name}")
 
 
+def test_totals_are_qualified_and_dated_before_the_outage_of_an_index(browser, tmp_path):
+    def get_note(total_id):
+        return get_text(browser, f"#{total_id} + *")
+
+    with start_cluster(tmp_path, peer_count=24) as cluster:
+        wait_until(lambda: cluster.run("peers", "--json").stdout.count(b'"online"') == 24, "a ring")
+        volumes = [f"volume-{index}" for index in range(8)]
+        for volume in volumes:
+            cluster.run("volume", "create", volume)
+            cluster.run("put", "-", f"/{volume}/file", input=b"content")
+        voters = {volume: list_voter_addresses(cluster, volume) for volume in volumes}
+        # The index of one volume loses its majority, and that of another keeps all its voters.
+        victims = max((voters[a] - voters[b] for a in volumes for b in volumes), key=len)
+        assert len(victims) >= 5
+        process_ids = [
+            int((tmp_path / f"peers/{int(address.rpartition('.')[2]) - 1}/pid").read_text())
+            for address in victims
+        ]
+        with start_dashboard(cluster, "--timeout", "10m") as url:
+            browser.get(url)
+            wait_for_text(browser, "#health", "Every chunk has at least 3 copies")
+            assert get_note("chunk-count").startswith("0 below 3 copies")
+            with pause_processes(process_ids):
+                outage_time = time.time()
+                wait_until(
+                    lambda: (
+                        json.loads(fetch_state(url, {})[1])["files"]["updated_at"] > outage_time + 2
+                    ),
+                    "a check of another volume",
+                )
+                browser.refresh()
+                wait_for_text(browser, "#risk-count + *", "was ")
+                assert "below 3 copies" not in get_note("chunk-count")
+                script = """return import("./format.js").then(({ formatTime }) =>
+                    Array.from({ length: 300 }, (_, age) => formatTime(arguments[0] - age)))"""
+                earlier_times = browser.execute_script(script, outage_time)
+                assert get_note("risk-count").partition(" at ")[2] in earlier_times
+
+
 def test_upload_causes_no_warning(browser, tmp_path):
     with (
         start_cluster(tmp_path, peer_count=3) as cluster,

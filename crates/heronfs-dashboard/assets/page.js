@@ -30,7 +30,7 @@ function setHealth(className, text) {
 /** Sets one total. If `outdatedTime` is set, `value` is from that time and the total is unknown. */
 function setTotal(id, value, note, outdatedTime) {
   setText(id, outdatedTime ? "unknown" : value);
-  getElement(id).classList.toggle("unknown", Boolean(outdatedTime));
+  getElement(id).classList.toggle("unknown", Boolean(outdatedTime) || value === "unknown");
   getElement(id).nextElementSibling.textContent = outdatedTime ? `was ${value} at ${formatTime(outdatedTime)}` : note;
 }
 
@@ -42,14 +42,23 @@ function markSections(survey, outdatedTime) {
   }
 }
 
-function renderRing({ now, ring, files, target_copies }, isCurrent) {
+/** Peers cannot count a chunk without a live copy, so only a current check of all files excludes one. */
+function describeShortage(sample, { files, is_administrator }, areFilesCurrent) {
+  const count = countChunksAtRisk(sample);
+  const uploadNote = count ? ", uploads included" : "";
+  if (areFilesCurrent && is_administrator && !files.report.unreadable_file_count) {
+    return `${formatCount(count)} below 3 copies${uploadNote}`;
+  }
+  return `${formatCount(count)} with 1 or 2 copies${uploadNote}; chunks without a live copy are not counted`;
+}
+
+function renderRing(state, isCurrent, areFilesCurrent) {
+  const { now, ring, target_copies } = state;
   const { peers, history } = ring.report;
   const sample = history.at(-1);
   const outdatedTime = isCurrent ? null : ring.updated_at;
   const onlineCount = peers.filter(isOnline).length;
-  const shortageCount = countChunksAtRisk(sample);
-  let shortageNote = `${formatCount(shortageCount)} below 3 copies${shortageCount ? ", uploads included" : ""}`;
-  if (files.report.unreadable_file_count) shortageNote = "without the chunks that have no live copy";
+  const shortageNote = describeShortage(sample, state, areFilesCurrent);
   const capacity = formatBytes(sumField(peers, "capacity_bytes"));
   for (const [id, value, note] of [
     ["peer-count", formatCount(onlineCount), `${formatCount(peers.length - onlineCount)} offline`],
@@ -83,18 +92,25 @@ function renderVolumes({ report, updated_at }, isCurrent) {
 
 function renderFiles({ files: { report, updated_at }, files_at_risk, is_administrator }, isCurrent) {
   const isUnchecked = !report.file_count && (!is_administrator || report.volume_errors.length > 0);
-  const outdatedTime = isCurrent || isUnchecked ? null : updated_at;
+  // A check of one volume renews `updated_at`, while an unavailable volume keeps its earlier counts.
+  const checkTime = report.checked_at ?? updated_at;
+  const outdatedTime = isCurrent || isUnchecked ? null : checkTime;
+  const riskCount = formatCount(report.at_risk_file_count);
   if (isUnchecked) {
     setTotal("risk-count", "unknown", "no file could be checked");
+  } else if (report.unchecked_volume_count) {
+    const note = `${formatQuantity(report.unchecked_volume_count, "volume")} not checked`;
+    setTotal("risk-count", "unknown", `${note}; ${riskCount} in the others`);
+  } else if (outdatedTime) {
+    setTotal("risk-count", "unknown", `was ${riskCount}; oldest check at ${formatTime(checkTime)}`);
   } else {
-    const note = `${formatCount(report.unreadable_file_count)} unreadable`;
-    setTotal("risk-count", formatCount(report.at_risk_file_count), note, outdatedTime);
+    setTotal("risk-count", riskCount, `${formatCount(report.unreadable_file_count)} unreadable`);
   }
   markSections("files", outdatedTime);
   const rows = (files_at_risk ?? []).map(({ path, size, min_copy_count }) =>
     [path, formatBytes(size), min_copy_count || "0 (unreadable)"]);
   setRows("files", report.at_risk_file_count ? rows : [[isCurrent && !isUnchecked ? "None" : "Unknown"]]);
-  let note = `Checked ${formatQuantity(report.file_count, "file")} since ${formatTime(report.checked_at ?? updated_at)}.`;
+  let note = `Checked ${formatQuantity(report.file_count, "file")} since ${formatTime(checkTime)}.`;
   if (!files_at_risk) note += " To see names, open the whole URL that heronfs dashboard printed.";
   else if (rows.length < report.at_risk_file_count) note += " heronfs fsck lists all files at risk.";
   setText("file-note", note);
@@ -102,10 +118,7 @@ function renderFiles({ files: { report, updated_at }, files_at_risk, is_administ
 
 /** Removes the figures of a `survey` that has no result, as after a restart of the dashboard. */
 function clearSurvey(survey, totalIds) {
-  for (const id of totalIds) {
-    setTotal(id, "unknown", "");
-    getElement(id).classList.add("unknown");
-  }
+  for (const id of totalIds) setTotal(id, "unknown", "");
   markSections(survey, null);
   for (const element of document.querySelectorAll(`[data-survey=${survey}] :is(tbody, svg, ul, p)`)) {
     element.replaceChildren();
@@ -131,7 +144,7 @@ function renderState(state) {
   if (state.files.updated_at) renderFiles(state, areFilesCurrent);
   else clearSurvey("files", ["risk-count"]);
   if (state.ring.updated_at) {
-    renderRing(state, isRingCurrent);
+    renderRing(state, isRingCurrent, areFilesCurrent);
   } else {
     clearSurvey("ring", ["peer-count", "chunk-count", "repair-rate", "used-bytes"]);
     setText("updated", "");

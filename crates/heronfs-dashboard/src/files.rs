@@ -70,6 +70,8 @@ pub(crate) struct FileTotals {
     /// The time of the oldest check that the counts include.
     checked_at: Option<f64>,
     volume_count: usize,
+    /// The volumes without a complete check, which the counts omit.
+    unchecked_volume_count: usize,
     file_count: u64,
     at_risk_file_count: u64,
     unreadable_file_count: u64,
@@ -97,7 +99,8 @@ impl FileReport {
             may_miss_loss: self.volumes.values().any(|check| check.may_miss_loss(ring)),
             ..FileTotals::default()
         };
-        for (name, VolumeCheck { summary, error, .. }) in &self.volumes {
+        for (name, VolumeCheck { summary, checked_at, error, .. }) in &self.volumes {
+            totals.unchecked_volume_count += usize::from(checked_at.is_none());
             totals.file_count += summary.file_count;
             totals.at_risk_file_count += summary.at_risk_file_count;
             totals.unreadable_file_count += summary.unreadable_file_count;
