@@ -60,6 +60,12 @@ pub(super) fn build_options(
 }
 
 impl FileSystem {
+    /// Returns the content for a new draft of `inode`, whose version is `entry`.
+    pub(super) fn create_content(&self, inode: &Inode, entry: Entry) -> DraftContent {
+        let (client, directory) = (self.client.clone(), self.spool_directory.clone());
+        DraftContent::new(client, inode.volume.clone(), directory, entry)
+    }
+
     /// Commits the inode's draft, if it has one. Success means that it is acknowledged.
     pub(super) async fn commit_draft(&self, locked: &mut LockedInode<'_>) -> Result<()> {
         let draft = {

@@ -31,17 +31,9 @@ impl FileSystem {
         locked: &'a mut LockedInode<'_>,
         state: &InodeState,
     ) -> &'a mut DraftContent {
-        let volume = &locked.inode.volume;
+        let inode = locked.inode;
         locked.content.take_if(|_| state.draft.is_none());
-        locked.content.get_or_insert_with(|| {
-            let (client, spool_directory) = (self.client.clone(), self.spool_directory.clone());
-            Box::new(DraftContent::new(
-                client,
-                volume.clone(),
-                spool_directory,
-                state.entry.clone(),
-            ))
-        })
+        locked.content.get_or_insert_with(|| self.create_content(inode, state.entry.clone()).into())
     }
 
     pub(crate) async fn write_file(
