@@ -1,12 +1,9 @@
 //! The mutations that create, change, move and copy entries.
 
-use std::collections::BTreeMap;
-
 use heronfs_proto::PeerId;
 use heronfs_proto::index::{
-    Attributes, BlobExtent, CONTENT_TIME_KEY, Condition, Content, Destination, Entry, EntryKind,
-    IndexError, KEPT_DIRECTORY_KEY, MARKER_CREATION_TIME_KEY, MOVE_TIME_KEY, NodeHistory,
-    RetirementCause, UnixTime, VersionId, is_index_key,
+    AttributeChange, Attributes, BlobExtent, Condition, Content, Destination, DirectoryHistory,
+    Entry, EntryKind, IndexError, Metadata, NodeHistory, RetirementCause, VersionId,
 };
 use heronfs_proto::path::{MAX_PATH_BYTES, VolumePath};
 
@@ -17,41 +14,19 @@ use crate::state::WritableState;
 use crate::tree::Location;
 use crate::validation::validate_attributes;
 
-/// Builds an empty entry with the default attributes.
-pub(crate) fn build_entry(version: VersionId, kind: EntryKind, now: UnixTime) -> Entry {
-    let (mode, size) = match &kind {
-        EntryKind::File | EntryKind::SplicedFile { .. } => (0o644, 0),
-        EntryKind::Directory => (0o755, 0),
-        EntryKind::Symlink { target } => (0o777, target.len() as u64),
-    };
-    Entry {
-        version,
-        kind,
-        size,
-        mode,
-        modified: now,
-        created: now,
-        blobs: Vec::new(),
-        blake3: None,
-        etag: None,
-        metadata: BTreeMap::new(),
-        history: NodeHistory::Created,
-    }
-}
-
 fn apply_attributes(entry: Entry, attributes: &Attributes) -> Result<Entry> {
     validate_attributes(attributes)?;
     Ok(Entry {
         mode: attributes.mode.unwrap_or(entry.mode),
         modified: attributes.modified.unwrap_or(entry.modified),
-        metadata: attributes.metadata.clone().unwrap_or(entry.metadata),
+        metadata: attributes.metadata.clone().map_or(entry.metadata, Metadata::from),
         ..entry
     })
 }
 
 impl WritableState<'_> {
     pub fn allocate_entry(&mut self, kind: EntryKind) -> Entry {
-        build_entry(VersionId(self.header.allocate_id()), kind, self.header.wall_time)
+        Entry::new(VersionId(self.header.allocate_id()), kind, self.header.wall_time)
     }
 
     pub fn allocate_file(&mut self, blobs: Vec<BlobExtent>, etag: Option<String>) -> Entry {
@@ -151,25 +126,8 @@ impl WritableState<'_> {
     ) -> Result<Entry> {
         match self.prepare_destination(destination)? {
             (location, Some(mut node)) if node.entry.is_directory() => {
-                // Either a mount uses the directory of a marker, or a marker did not create it.
-                let sets_metadata =
-                    (attributes.metadata.iter().flatten()).any(|(key, _)| !is_index_key(key));
-                if self.rules >= ReplayRules::LEVEL_2
-                    && !node.entry.is_implicit()
-                    && node.entry.has_user_metadata() != sets_metadata
-                {
-                    node.entry.metadata.insert(KEPT_DIRECTORY_KEY.to_owned(), String::new());
-                }
-                // Feature level 1 left its metadata in the directory of a deleted marker.
-                if self.rules >= ReplayRules::LEVEL_2 && node.entry.is_implicit() {
-                    node.entry.metadata.retain(|key, _| is_index_key(key));
-                }
-                if self.rules >= ReplayRules::LEVEL_2
-                    && sets_metadata
-                    && node.entry.is_plain_directory()
-                {
-                    let time = self.header.wall_time.0.to_string();
-                    node.entry.metadata.insert(MARKER_CREATION_TIME_KEY.to_owned(), time);
+                if self.rules >= ReplayRules::LEVEL_2 {
+                    self.record_marker_change(&mut node.entry, attributes);
                 }
                 self.set_implicit(&mut node.entry, false);
                 self.update_node(&location, node, attributes)
@@ -181,6 +139,24 @@ impl WritableState<'_> {
                 self.touch_parent(&location)?;
                 self.insert_entry(&location, entry)
             }
+        }
+    }
+
+    /// Records that the existing `directory` is created again with `attributes`.
+    fn record_marker_change(&self, directory: &mut Entry, attributes: &Attributes) {
+        let new_metadata = Metadata::from(attributes.metadata.clone().unwrap_or_default());
+        let is_marker = new_metadata.has_replaceable_fields();
+        if directory.is_implicit() {
+            // These are the fields of a deleted marker.
+            directory.metadata = directory.metadata.get_lasting_fields();
+        } else if directory.has_user_metadata() != is_marker {
+            // Either a mount uses the directory of a marker, or a marker did not create it.
+            directory.metadata.update_recorded(|it| it.directory.is_kept = true);
+        }
+        if is_marker && directory.is_plain_directory() {
+            directory
+                .metadata
+                .update_recorded(|it| it.directory.marker_created = Some(self.header.wall_time));
         }
     }
 
@@ -218,17 +194,21 @@ impl WritableState<'_> {
         node: Node,
         attributes: &Attributes,
     ) -> Result<Entry> {
-        let mut index_metadata = node.entry.metadata.clone();
-        index_metadata.retain(|key, _| self.rules >= ReplayRules::LEVEL_2 && is_index_key(key));
-        if self.rules >= ReplayRules::LEVEL_2
-            && node.entry.is_file()
-            && attributes.metadata.is_none()
-        {
-            let times = format!("{} {}", self.header.wall_time.0, node.entry.content_changed().0);
-            index_metadata.insert(CONTENT_TIME_KEY.to_owned(), times);
-        }
+        let (old, content_changed) =
+            (node.entry.metadata.recorded().directory, node.entry.content_changed());
         let mut node = Node { entry: apply_attributes(node.entry, attributes)?, ..node };
-        node.entry.metadata.append(&mut index_metadata);
+        if self.rules >= ReplayRules::LEVEL_2 {
+            let keeps_content = node.entry.is_file() && attributes.metadata.is_none();
+            let change = AttributeChange { time: self.header.wall_time, content_changed };
+            node.entry.metadata.update_recorded(|new| {
+                new.directory = DirectoryHistory {
+                    moved: old.moved.or(new.directory.moved),
+                    marker_created: old.marker_created.or(new.directory.marker_created),
+                    is_kept: old.is_kept || new.directory.is_kept,
+                };
+                new.attribute_change = keeps_content.then_some(change).or(new.attribute_change);
+            });
+        }
         self.record_change(&mut node.entry);
         self.replace_node(location, &node)?;
         Ok(node.entry)
@@ -257,8 +237,9 @@ impl WritableState<'_> {
         self.record_change(&mut node.entry);
         if self.rules >= ReplayRules::LEVEL_2 {
             if is_directory {
-                let time = self.header.wall_time.0.to_string();
-                node.entry.metadata.insert(MOVE_TIME_KEY.to_owned(), time);
+                node.entry
+                    .metadata
+                    .update_recorded(|it| it.directory.moved = Some(self.header.wall_time));
             }
             let byte_count = location.path.as_str().len();
             self.tighten_subtree_bound(&mut node, byte_count, location.ancestors.len())?;

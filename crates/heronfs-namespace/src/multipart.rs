@@ -2,9 +2,8 @@
 
 use heronfs_proto::PeerId;
 use heronfs_proto::index::{
-    Attributes, BlobExtent, Content, Destination, EMPTY_PARTS_KEY, Entry, IndexError,
-    MAX_BLOBS_PER_VERSION, MAX_MULTIPART_UPLOADS, MULTIPART_TIMEOUT, MultipartId, MultipartUpload,
-    Page, Part,
+    Attributes, BlobExtent, Content, Destination, Entry, IndexError, MAX_BLOBS_PER_VERSION,
+    MAX_MULTIPART_UPLOADS, MULTIPART_TIMEOUT, Metadata, MultipartId, MultipartUpload, Page, Part,
 };
 use heronfs_proto::path::VolumePath;
 
@@ -157,7 +156,7 @@ impl WritableState<'_> {
                 self.add_blob_reference(blob.blob_id)?;
                 blobs.push(blob);
             } else if empty_positions.len() < MAX_LISTED_EMPTY_PARTS {
-                empty_positions.push(position.to_string());
+                empty_positions.push(position);
             }
             previous_number = *number;
         }
@@ -165,9 +164,10 @@ impl WritableState<'_> {
         let entry = self.allocate_file(blobs, Some(etag.to_owned()));
         let mut attributes = record.attributes;
         if self.rules >= ReplayRules::LEVEL_2 && !empty_positions.is_empty() {
-            let mut extended = attributes.clone();
-            let metadata = extended.metadata.get_or_insert_default();
-            metadata.insert(EMPTY_PARTS_KEY.to_owned(), empty_positions.join(","));
+            let mut metadata = Metadata::from(attributes.metadata.clone().unwrap_or_default());
+            metadata.update_recorded(|it| it.empty_part_positions = empty_positions);
+            // A client that copies the object sends them back, so they count toward the limit.
+            let extended = Attributes { metadata: Some(metadata.into()), ..attributes.clone() };
             if validate_attributes(&extended).is_ok() {
                 attributes = extended;
             }

@@ -1,9 +1,6 @@
 //! Removal of entries and of subtrees.
 
-use heronfs_proto::index::{
-    Condition, Entry, IndexError, MARKER_REMOVAL_TIME_KEY, Outcome, RemoveMode, RetirementCause,
-    is_index_key,
-};
+use heronfs_proto::index::{Condition, Entry, IndexError, Outcome, RemoveMode, RetirementCause};
 use heronfs_proto::path::VolumePath;
 
 use crate::ReplayRules;
@@ -67,7 +64,7 @@ impl WritableState<'_> {
                     && entry.is_directory()
                     && entry.is_kept() =>
             {
-                node.entry.metadata.retain(|key, _| is_index_key(key));
+                node.entry.metadata = entry.metadata.get_lasting_fields();
                 self.replace_node(&location, &node)?;
                 return Ok(Outcome::Removed { entry_count: 0, is_complete: true });
             }
@@ -75,8 +72,9 @@ impl WritableState<'_> {
                 if entry.is_directory() && !self.is_unused_directory(entry)? =>
             {
                 if self.rules >= ReplayRules::LEVEL_2 && !entry.is_plain_directory() {
-                    let time = self.header.wall_time.0.to_string();
-                    node.entry.metadata.insert(MARKER_REMOVAL_TIME_KEY.to_owned(), time);
+                    node.entry
+                        .metadata
+                        .update_recorded(|it| it.marker_removed = Some(self.header.wall_time));
                 }
                 self.set_implicit(&mut node.entry, true);
                 self.replace_node(&location, &node)?;

@@ -4,7 +4,7 @@ use std::ops::Bound;
 
 use bytes::Bytes;
 use heronfs_proto::codec::{Encoded, decode, encode_versioned_record, split_record};
-use heronfs_proto::index::{EntryKind, IndexError, VersionId};
+use heronfs_proto::index::{Entry, EntryKind, IndexError, VersionId};
 use heronfs_proto::path::{Name, VolumePath};
 use heronfs_proto::{ChunkSize, FeatureLevel, VolumeId};
 use redb::ReadableTable;
@@ -13,7 +13,6 @@ use serde::de::DeserializeOwned;
 
 use crate::discard_scan::DiscardScan;
 use crate::error::{Result, StorageError, split_failure};
-use crate::files::build_entry;
 use crate::keys::{self, Key};
 use crate::records::Header;
 use crate::{Genesis, ReplayRules};
@@ -168,7 +167,7 @@ impl<'a> WritableState<'a> {
     ) -> Result<(), StorageError> {
         let mut state = Self::new(table, Header::new(genesis.clone()));
         let root =
-            build_entry(VersionId::ROOT_DIRECTORY, EntryKind::Directory, state.header.wall_time);
+            Entry::new(VersionId::ROOT_DIRECTORY, EntryKind::Directory, state.header.wall_time);
         state.put(keys::node(root.version), &root.into())?;
         state.put(keys::derived_records_marker(), &())?;
         state.save_header()
@@ -180,7 +179,7 @@ impl<'a> WritableState<'a> {
 
     /// Fails if `value` has a set field that a voter with only the command's rules cannot read.
     pub fn put<V: Serialize>(&mut self, key: Key<V>, value: &V) -> Result<(), StorageError> {
-        let value = Encoded::from_value(value);
+        let value = Encoded::for_level(value, self.rules.get_level());
         if self.rules.max(ReplayRules::LEVEL_2) < value.level.into() {
             return Err(StorageError::LevelNotFinalized(value.level));
         }

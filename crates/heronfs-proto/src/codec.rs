@@ -7,7 +7,7 @@
 //! - [`encode`] and [`encode_record`]: fields have no tags or lengths, so only an enum may grow.
 
 mod extensible;
-mod format;
+pub(crate) mod format;
 mod message;
 
 use serde::Serialize;
@@ -55,13 +55,9 @@ pub enum DecodeError {
     UnknownFields(usize),
 }
 
-fn try_encode<T: Serialize + ?Sized>(value: &T, buffer: Vec<u8>) -> postcard::Result<Vec<u8>> {
-    let _guard = Format::Base.enter();
-    postcard::to_extend(value, buffer)
-}
-
 fn encode_after<T: Serialize + ?Sized>(value: &T, prefix: Vec<u8>) -> Vec<u8> {
-    try_encode(value, prefix).expect("a value with a set `Since` field needs `Encoded`")
+    let _guard = Format::Base.enter();
+    postcard::to_extend(value, prefix).expect("a value with a set `Since` field needs `Encoded`")
 }
 
 /// Returns the storage encoding of `value`. Panics if a [`Since`] field of it is set.

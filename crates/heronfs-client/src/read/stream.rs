@@ -160,18 +160,11 @@ mod tests {
             let slice = BlobSlice { blob_index: 0, offset, length: 80 };
             (EntryKind::SplicedFile { slices: vec![slice] }, slice.length)
         });
+        let version = VersionId(offset.map_or(1, |offset| 2 + offset));
         let entry = Entry {
-            version: VersionId(offset.map_or(1, |offset| 2 + offset)),
-            kind,
             size,
-            mode: 0o644,
-            modified: SystemTime::UNIX_EPOCH.into(),
-            created: SystemTime::UNIX_EPOCH.into(),
             blobs: vec![BLOB],
-            blake3: None,
-            etag: None,
-            metadata: Default::default(),
-            history: Default::default(),
+            ..Entry::new(version, kind, SystemTime::UNIX_EPOCH.into())
         };
         let hashes = vec![heronfs_proto::hash_tree::hash_content(&[])];
         let chunk_hashes =

@@ -6,7 +6,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, ser};
 
 use super::format::Format;
 use super::message::POSTBAG_FORMAT;
-use super::{DecodeError, decode, try_encode};
+use super::{DecodeError, decode};
 use crate::FeatureLevel;
 
 /// A value in the encoding of the lowest feature level that has each of its set fields.
@@ -22,10 +22,15 @@ pub struct Encoded {
     pub bytes: Bytes,
 }
 
-/// Returns `None` if `value` has a set field of a level above `level`.
-fn encode_at_level<T: Serialize + ?Sized>(value: &T, level: FeatureLevel) -> Option<Vec<u8>> {
+/// Returns `None` if `value` has a set field of a level above `level`. `base` is the format of level 2.
+fn encode_at_level<T: Serialize + ?Sized>(
+    value: &T,
+    level: FeatureLevel,
+    base: Format,
+) -> Option<Vec<u8>> {
     if level <= FeatureLevel::LEVEL_2 {
-        return try_encode(value, Vec::new()).ok();
+        let _guard = base.enter();
+        return postcard::to_stdvec(value).ok();
     }
     let (_guard, mut bytes) = (Format::Extended(level).enter(), Vec::new());
     postbag::serialize(POSTBAG_FORMAT, &mut bytes, value).ok().map(|()| bytes)
@@ -34,8 +39,18 @@ fn encode_at_level<T: Serialize + ?Sized>(value: &T, level: FeatureLevel) -> Opt
 impl Encoded {
     /// Encodes `value`. The caller must store it only if [`Self::level`] is finalized.
     pub fn from_value<T: Serialize + ?Sized>(value: &T) -> Self {
+        Self::for_level(value, FeatureLevel::LEVEL_2)
+    }
+
+    /// Like [`Self::from_value`], but if `finalized_level` is above 2, a field that level 2 stores
+    /// in another representation also counts as set.
+    pub fn for_level<T: Serialize + ?Sized>(value: &T, finalized_level: FeatureLevel) -> Self {
+        let is_converted = finalized_level <= FeatureLevel::LEVEL_2;
+        let base = if is_converted { Format::Base } else { Format::BaseWithoutConversion };
         ((FeatureLevel::LEVEL_2.0..=FeatureLevel::MAX.0).map(FeatureLevel))
-            .find_map(|level| Some(Self { level, bytes: encode_at_level(value, level)?.into() }))
+            .find_map(|level| {
+                Some(Self { level, bytes: encode_at_level(value, level, base)?.into() })
+            })
             .expect("FeatureLevel::MAX has every field")
     }
 
@@ -55,7 +70,8 @@ impl Encoded {
     pub fn decode_strictly<T: Serialize + DeserializeOwned>(&self) -> Result<T, DecodeError> {
         let value = self.decode()?;
         // postbag skips the fields after the known ones, so only the length shows them.
-        let known_bytes = encode_at_level(&value, self.level).map_or(0, |bytes| bytes.len());
+        let known_bytes =
+            encode_at_level(&value, self.level, Format::Base).map_or(0, |bytes| bytes.len());
         match self.bytes.len().saturating_sub(known_bytes) {
             0 => Ok(value),
             byte_count => Err(DecodeError::UnknownFields(byte_count)),

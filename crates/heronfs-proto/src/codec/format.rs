@@ -5,11 +5,13 @@ use std::cell::Cell;
 use crate::FeatureLevel;
 
 #[derive(Clone, Copy)]
-pub(super) enum Format {
+pub(crate) enum Format {
     /// A format outside this module, such as JSON.
     Foreign,
     /// postcard, without the fields that feature levels above 2 have added.
     Base,
+    /// Like `Base`, but it fails for a field that level 2 can store only in another representation.
+    BaseWithoutConversion,
     /// postbag, with the fields of this feature level and earlier ones.
     Extended(FeatureLevel),
     /// postbag, with all fields.
@@ -21,7 +23,7 @@ thread_local! {
 }
 
 /// Restores the previous format when it is dropped.
-pub(super) struct FormatGuard(Format);
+pub(crate) struct FormatGuard(Format);
 
 impl Drop for FormatGuard {
     fn drop(&mut self) {
@@ -46,7 +48,7 @@ impl Format {
     /// Returns whether the format has the fields that `level` has added.
     pub fn has_fields_of(self, level: FeatureLevel) -> bool {
         match self {
-            Self::Base => false,
+            Self::Base | Self::BaseWithoutConversion => false,
             Self::Extended(max_level) => level <= max_level,
             Self::Foreign | Self::Message => true,
         }

@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
 
-use super::{BlobSlice, NodeHistory};
+use super::{BlobSlice, Metadata, NodeHistory};
 use crate::{BlobId, Hash};
 
 /// Wall-clock time in nanoseconds since 1970. No safety property depends on it.
@@ -130,13 +130,35 @@ pub struct Entry {
     pub blake3: Option<Hash>,
     /// The ETag, without quotes, if the writer set one.
     pub etag: Option<String>,
-    /// User metadata.
-    pub metadata: BTreeMap<String, String>,
+    /// User metadata, and what the index has recorded beside it.
+    pub metadata: Metadata,
     /// The source of [`Self::node_id`], [`Self::changed`] and [`Self::extends`].
     pub history: NodeHistory,
 }
 
 impl Entry {
+    /// Builds an entry without content, with the default attributes.
+    pub fn new(version: VersionId, kind: EntryKind, created: UnixTime) -> Self {
+        let (mode, size) = match &kind {
+            EntryKind::File | EntryKind::SplicedFile { .. } => (0o644, 0),
+            EntryKind::Directory => (0o755, 0),
+            EntryKind::Symlink { target } => (0o777, target.len() as u64),
+        };
+        Self {
+            version,
+            kind,
+            size,
+            mode,
+            modified: created,
+            created,
+            blobs: Vec::new(),
+            blake3: None,
+            etag: None,
+            metadata: Metadata::default(),
+            history: NodeHistory::Created,
+        }
+    }
+
     /// Returns whether this is a directory.
     pub fn is_directory(&self) -> bool {
         self.kind == EntryKind::Directory

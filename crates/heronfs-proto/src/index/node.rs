@@ -6,31 +6,6 @@ use serde::{Deserialize, Serialize};
 
 use super::{Entry, UnixTime, VersionId};
 
-/// The metadata key of [`Entry::moved`]. From feature level 2, the index sets it at the rename of a
-/// directory, and keeps it when the metadata is replaced.
-pub const MOVE_TIME_KEY: &str = "heronfs-moved";
-/// From feature level 2, the index sets this metadata key, and keeps it likewise, when the directory
-/// of an S3 marker is created again without metadata, or an explicit directory gets its first.
-/// The delete of its S3 marker then keeps the directory.
-pub const KEPT_DIRECTORY_KEY: &str = "heronfs-kept";
-/// From feature level 2, this metadata key of a multipart object lists the positions of its first 64
-/// empty parts, from 1 and separated by commas. Such a part has no blob.
-pub const EMPTY_PARTS_KEY: &str = "heronfs-empty-parts";
-/// From feature level 2, the index sets this metadata key when only the mode or the modification time
-/// of a file changes. It has the time of that change, a space, and [`Entry::content_changed`].
-pub const CONTENT_TIME_KEY: &str = "heronfs-content-time";
-/// From feature level 2, this metadata key has the time at which the S3 marker of an implicit directory
-/// was deleted. The directory keeps the marker's metadata until it is created again.
-pub const MARKER_REMOVAL_TIME_KEY: &str = "heronfs-marker-removed";
-/// From feature level 2, the index sets this metadata key to the time at which an existing directory
-/// last became an S3 marker, and keeps it when the metadata is replaced.
-pub const MARKER_CREATION_TIME_KEY: &str = "heronfs-marker-created";
-
-/// Returns whether the index itself sets the metadata `key` of a directory.
-pub fn is_index_key(key: &str) -> bool {
-    [MOVE_TIME_KEY, KEPT_DIRECTORY_KEY, MARKER_CREATION_TIME_KEY].contains(&key)
-}
-
 /// Identifies a file, a symbolic link or a directory within a volume, like an inode number.
 ///
 /// It is the number of the node's first version, so it is never reused. A rename keeps it, and so
@@ -107,25 +82,20 @@ impl Entry {
 
     /// Like [`Self::changed`], but without changes of only the mode or the modification time.
     pub fn content_changed(&self) -> UnixTime {
-        let prefix = format!("{} ", self.changed().0);
-        let time = self.metadata.get(CONTENT_TIME_KEY).and_then(|text| text.strip_prefix(&prefix));
-        time.and_then(|text| text.parse().ok()).map_or(self.changed(), UnixTime)
+        let last_change =
+            self.metadata.recorded().attribute_change.filter(|it| it.time == self.changed());
+        last_change.map_or(self.changed(), |change| change.content_changed)
     }
 
     /// Returns the time of the last rename of this directory, at which every path below it got its
     /// content. Unlike [`Self::changed`], it does not advance with the directory's entries.
     pub fn moved(&self) -> Option<UnixTime> {
-        self.get_metadata_time(MOVE_TIME_KEY)
-    }
-
-    /// Returns the time that the index has stored under the metadata `key`.
-    pub fn get_metadata_time(&self, key: &str) -> Option<UnixTime> {
-        self.metadata.get(key)?.parse().ok().map(UnixTime)
+        self.metadata.recorded().directory.moved
     }
 
     /// Returns whether a client has set metadata, as an S3 marker has.
     pub fn has_user_metadata(&self) -> bool {
-        !self.metadata.keys().all(|key| is_index_key(key))
+        self.metadata.has_replaceable_fields()
     }
 
     /// Returns whether this is a directory that is no S3 marker, and has no other metadata in use.
@@ -135,7 +105,7 @@ impl Entry {
 
     /// Returns whether the delete of this directory's S3 marker leaves the directory.
     pub fn is_kept(&self) -> bool {
-        self.metadata.contains_key(KEPT_DIRECTORY_KEY)
+        self.metadata.recorded().directory.is_kept
     }
 
     /// Returns whether this directory exists only as the parent of other entries.

@@ -3,10 +3,7 @@
 use std::collections::BTreeMap;
 use std::iter::repeat_n;
 
-use super::{
-    CONTENT_TIME_KEY, EMPTY_PARTS_KEY, Entry, EntryKind, MARKER_REMOVAL_TIME_KEY,
-    MAX_METADATA_BYTES, is_index_key,
-};
+use super::{Entry, EntryKind, MAX_METADATA_BYTES};
 
 /// A client sets this metadata key when it stores a multipart object again as one blob. It lists
 /// runs of parts of equal length as `COUNTxLENGTH`, separated by commas.
@@ -29,9 +26,8 @@ impl Entry {
         let stored = self.metadata.get(PART_LENGTHS_KEY).and_then(|text| parse_part_lengths(text));
         let lengths = stored.unwrap_or_else(|| {
             let mut lengths = Vec::from_iter(self.blobs.iter().map(|blob| blob.length));
-            let positions = self.metadata.get(EMPTY_PARTS_KEY).into_iter();
-            for position in positions.flat_map(|it| it.split(',')).flat_map(str::parse::<usize>) {
-                lengths.insert(position.saturating_sub(1).min(lengths.len()), 0);
+            for &position in &self.metadata.recorded().empty_part_positions {
+                lengths.insert((position as usize).saturating_sub(1).min(lengths.len()), 0);
             }
             lengths
         });
@@ -42,15 +38,9 @@ impl Entry {
         if is_valid { lengths } else { vec![self.size] }
     }
 
-    /// Returns the metadata without the keys that describe the history of this node. The index adds
-    /// those beyond the limit on metadata, so a request cannot always send them back.
+    /// Returns the metadata to set in a copy.
     pub fn copy_metadata(&self) -> BTreeMap<String, String> {
-        let mut metadata = self.metadata.clone();
-        metadata.retain(|key, _| {
-            ![CONTENT_TIME_KEY, MARKER_REMOVAL_TIME_KEY].contains(&key.as_str())
-                && !is_index_key(key)
-        });
-        metadata
+        self.metadata.to_attribute()
     }
 
     /// Like [`Self::copy_metadata`], for an upload of the same content with the same ETag.

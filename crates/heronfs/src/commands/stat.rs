@@ -23,7 +23,7 @@ pub async fn run(
     let entry = context.connect().await?.stat_version(&remote, version).await?;
     let mut record = describe_entry(&remote, &entry);
     if !entry.metadata.is_empty() {
-        record["metadata"] = serde_json::to_value(entry.metadata)?;
+        record["metadata"] = serde_json::to_value(entry.metadata.pairs)?;
     }
     Ok(context.print_record(&record, format_fields(&record))?)
 }

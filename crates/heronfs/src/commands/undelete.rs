@@ -12,9 +12,8 @@ use clap::Args;
 use futures::{StreamExt, TryStreamExt, stream};
 use heronfs_client::{Client, Error, ErrorKind, WriteOptions};
 use heronfs_proto::index::{
-    Attributes, Condition, Entry, IndexError, IndexRequest, MARKER_CREATION_TIME_KEY,
-    MARKER_REMOVAL_TIME_KEY, NodeHistory, NodeState, RetiredEntry, UnixTime, UploadRequest,
-    VersionId,
+    Attributes, Condition, Entry, IndexError, IndexRequest, NodeHistory, NodeState, RetiredEntry,
+    UnixTime, UploadRequest, VersionId,
 };
 use heronfs_proto::path::{RemotePath, VolumePath};
 use serde_json::json;
@@ -143,7 +142,7 @@ fn print_omitted_journals(remote: &RemotePath, journals: Vec<RetiredEntry>) {
 /// The delete of an S3 marker leaves an implicit `directory` if that has entries. Makes it the marker
 /// again if the time of that delete `is_selected`, and otherwise drops the marker's metadata.
 fn restore_marker(directory: &mut Entry, is_selected: impl Fn(UnixTime) -> bool) {
-    if directory.get_metadata_time(MARKER_REMOVAL_TIME_KEY).is_some_and(is_selected) {
+    if directory.metadata.recorded().marker_removed.is_some_and(is_selected) {
         set_implicit(directory, false);
     } else {
         directory.metadata.clear();
@@ -153,7 +152,7 @@ fn restore_marker(directory: &mut Entry, is_selected: impl Fn(UnixTime) -> bool)
 /// Drops the S3 marker of `directory` if it was created after `time`.
 fn omit_later_marker(directory: &mut Entry, time: UnixTime) {
     if !directory.is_plain_directory()
-        && directory.get_metadata_time(MARKER_CREATION_TIME_KEY) > Some(time)
+        && directory.metadata.recorded().directory.marker_created > Some(time)
     {
         set_implicit(directory, !directory.is_kept());
         directory.metadata.clear();

@@ -122,19 +122,11 @@ mod tests {
     fn build_removals(times: &[(i64, i64)]) -> Vec<RetiredEntry> {
         let build_removal =
             |(&(created_ms, removed_ms), number): (&(i64, i64), u64)| RetiredEntry {
-                entry: Entry {
-                    version: VersionId(number),
-                    kind: EntryKind::File,
-                    size: 0,
-                    mode: 0,
-                    modified: UnixTime(0),
-                    created: UnixTime(created_ms * 1_000_000),
-                    blobs: Vec::new(),
-                    blake3: None,
-                    etag: None,
-                    metadata: Default::default(),
-                    history: Default::default(),
-                },
+                entry: Entry::new(
+                    VersionId(number),
+                    EntryKind::File,
+                    UnixTime(created_ms * 1_000_000),
+                ),
                 retirement: Retirement {
                     path: format!("tree/{number}").parse().unwrap(),
                     time: UnixTime(removed_ms * 1_000_000),
