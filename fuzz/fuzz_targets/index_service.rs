@@ -11,7 +11,7 @@ use heronfs_fuzz::samples::{
 };
 use heronfs_fuzz::{Edit, decode_sequence, encode_sequence, write_seeds};
 use heronfs_index::{IndexConfig, IndexInput, IndexOutput, IndexService, MemoryStorage};
-use heronfs_proto::codec::{decode, encode};
+use heronfs_proto::codec::{decode_message, encode_message};
 use heronfs_proto::consensus::{ConsensusMessage, GenesisRecord, GroupRequest};
 use heronfs_proto::index::{IndexRequest, UnixTime};
 use heronfs_proto::ring::PeerInfo;
@@ -111,6 +111,13 @@ impl Harness {
                 peers.find_map(|((service, _), index)| Some((service.poll_output()?, index)))
             else {
                 let mut peers = self.peers.iter_mut().zip(0..);
+                if let Some((job, peer)) = peers
+                    .find_map(|((service, _), peer)| Some((service.poll_database_job()?, peer)))
+                {
+                    self.deliver_input(peer, job.run());
+                    continue;
+                }
+                let mut peers = self.peers.iter_mut().zip(0..);
                 let job =
                     peers.find_map(|((service, _), peer)| Some((service.poll_disk_job()?, peer)));
                 let Some((job, peer)) = job else { return };
@@ -171,9 +178,9 @@ impl Harness {
                 else {
                     return;
                 };
-                let mut bytes = encode(&message.body);
+                let mut bytes = encode_message(&message.body);
                 edits.iter().for_each(|edit| edit.apply(&mut bytes));
-                let Ok(body) = decode(&bytes) else { return };
+                let Ok(body) = decode_message(&bytes) else { return };
                 let message = ConsensusMessage { body, ..message };
                 self.deliver_input(
                     receiver,

@@ -36,6 +36,8 @@ pub trait IndexFile: StorageBackend {
     fn evict_cached_bytes(&self, byte_range: Range<u64>) -> io::Result<()>;
     /// Sets disk space aside for later writes, and returns those for which there is enough.
     fn reserve_space(&self) -> io::Result<AcceptedWrites>;
+    /// Calls `operation` once. It waits for the disk, so the service must not wait for this thread.
+    fn run_blocking(&self, operation: &mut dyn FnMut());
 }
 
 pub(crate) fn is_out_of_space(error: &io::Error) -> bool {

@@ -1,32 +1,45 @@
 //! The one redb database that all groups of a peer share.
 //!
-//! A commit is visible at once, and never waits for the disk. Numbered syncs make all earlier
-//! commits durable, so the groups share each fsync.
+//! The service only queues transactions, which jobs run. A commit never waits for a write to the disk.
+//! Numbered syncs make all earlier writes durable, so the groups share each fsync.
+
+mod discarded_tables;
+mod jobs;
 
 use std::cell::{Cell, OnceCell, RefCell};
+use std::collections::BTreeSet;
 use std::io::ErrorKind;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
 
 use heronfs_namespace::StorageError;
 use heronfs_proto::codec::DecodeError;
-use redb::{
-    Builder, CompactionMode, Durability, ReadTransaction, ReadableDatabase, WriteTransaction,
-};
+use heronfs_proto::{BootTime, RingKey, VolumeId};
+use parking_lot::RwLock;
+use redb::{Builder, ReadTransaction, ReadableDatabase, WriteTransaction};
 
+pub(crate) use self::discarded_tables::{TableDeletion, find_discarded_table};
+pub(crate) use self::jobs::Pending;
+pub use self::jobs::{DatabaseJob, MAX_DATABASE_JOB_COUNT};
+use self::jobs::{JobKind, JobQueue, Operation, SharedHandle};
 use crate::IndexStorage;
 use crate::backend::{ChecksummedBackend, WriteBehindBackend, is_read_error};
 
 /// The limit of redb's page cache. Chunk reads displace the file from the kernel's cache, and a
-/// miss then blocks all groups behind them (`journal/index-disks.md`).
+/// miss then waits behind them (`journal/index-disks.md`).
 const CACHE_BYTES: usize = 32 << 20;
 /// With this many pages in memory, a sync starts although nothing waits for one.
 const MAX_UNSYNCED_PAGE_COUNT: usize = 256;
+/// The range of the size of the entries that one transaction applies. The writes of all groups wait
+/// for it, so the size halves after each job that exceeds [`TARGET_WRITE_DURATION`].
+const APPLY_BYTES: Range<usize> = 4 << 10..256 << 10;
+const TARGET_WRITE_DURATION: Duration = Duration::from_millis(200);
 
 /// Identifies one sync of the database. Later syncs have greater numbers.
 pub(crate) type SyncNumber = u64;
 
 pub(crate) type StorageResult<T = ()> = Result<T, StorageError>;
-
-type DeferredWrite = Box<dyn Fn(&WriteTransaction) -> StorageResult + Send>;
 
 /// Converts any of redb's error types.
 pub(crate) fn convert_error(error: impl Into<redb::Error>) -> StorageError {
@@ -73,15 +86,23 @@ pub(crate) fn read_without_writes<T>(
     read(&handle.begin_read().map_err(convert_error)?)
 }
 
-/// A database that is opened, or created, on first use.
+/// A database that is opened, or created, on first use. That, and closing it, block the caller.
 pub(crate) struct Database {
     pub(crate) storage: Box<dyn IndexStorage>,
-    handle: OnceCell<(redb::Database, WriteBehindBackend)>,
-    /// The writes that the next transaction starts with, the oldest first.
-    deferred_writes: RefCell<Vec<DeferredWrite>>,
+    handle: OnceCell<(SharedHandle, WriteBehindBackend)>,
+    jobs: RefCell<JobQueue>,
+    /// The stored reservations of group IDs, the oldest first.
+    pub(crate) reservations: RefCell<Vec<VolumeId>>,
+    /// Whether [`TableDeletion`] has yet to look for a table.
+    pub(crate) has_discarded_table: Cell<bool>,
     is_sync_requested: Cell<bool>,
+    /// The last sync whose transaction has started, whose transaction has finished, whose flush has
+    /// started, and whose flush has finished.
     last_started_sync: SyncNumber,
+    last_committed_sync: SyncNumber,
+    last_flushing_sync: SyncNumber,
     last_finished_sync: SyncNumber,
+    apply_limit: usize,
     /// Whether a group's state was deleted since the last compaction.
     pub(crate) is_compaction_due: bool,
 }
@@ -91,15 +112,20 @@ impl Database {
         Self {
             storage,
             handle: OnceCell::new(),
-            deferred_writes: RefCell::default(),
+            jobs: RefCell::default(),
+            reservations: RefCell::default(),
+            has_discarded_table: Cell::new(false),
             is_sync_requested: Cell::new(false),
             last_started_sync: 0,
+            last_committed_sync: 0,
+            last_flushing_sync: 0,
             last_finished_sync: 0,
+            apply_limit: APPLY_BYTES.end,
             is_compaction_due: false,
         }
     }
 
-    fn get_handle(&self) -> StorageResult<&redb::Database> {
+    fn get_handle(&self) -> StorageResult<&SharedHandle> {
         if let Some((handle, _)) = self.handle.get() {
             return Ok(handle);
         }
@@ -109,7 +135,13 @@ impl Database {
         let handle = create_handle(backend.clone())?;
         // A peer that cannot write must not start incarnations.
         backend.flush().map_err(convert_error)?;
-        Ok(&self.handle.get_or_init(|| (handle, backend)).0)
+        Ok(&self.handle.get_or_init(|| (Arc::new(RwLock::new(Some(handle))), backend)).0)
+    }
+
+    /// Opens the database, and returns a transaction from which to load the groups.
+    pub(crate) fn open(&self) -> StorageResult<ReadTransaction> {
+        let handle = self.get_handle()?.read();
+        handle.as_ref().expect("only `close` takes the handle").begin_read().map_err(convert_error)
     }
 
     /// Returns the file of the database if that is open.
@@ -117,66 +149,95 @@ impl Database {
         self.handle.get().map(|(_, backend)| backend)
     }
 
-    /// Closes the database. The next use opens it again and checks its integrity.
+    /// Waits for the running jobs, and closes the database. The next use opens it again and checks
+    /// its integrity.
     pub(crate) fn close(&mut self) {
-        // No sync has covered them, so their loss equals that in a crash.
-        self.deferred_writes.get_mut().clear();
+        // No sync has covered the queued writes, so their loss equals that in a crash.
+        self.jobs.get_mut().clear();
+        self.reservations.get_mut().clear();
+        (self.last_committed_sync, self.last_flushing_sync, self.last_finished_sync) =
+            (self.last_started_sync, self.last_started_sync, self.last_started_sync);
         let Some((handle, backend)) = self.handle.take() else { return };
-        drop(handle);
+        drop(handle.write().take());
         if let Err(error) = backend.flush() {
             tracing::debug!(%error, "the index database was not closed cleanly");
         }
         backend.stop_flushes();
     }
 
-    /// Returns free pages to the file system. No transaction may be open.
-    pub(crate) fn compact(&mut self) -> StorageResult {
-        self.is_compaction_due = false;
-        self.request_sync();
-        let Some((handle, _)) = self.handle.get_mut() else { return Ok(()) };
-        handle.compact(CompactionMode::Balanced).map(drop).map_err(convert_error)
-    }
-
-    pub(crate) fn begin_read(&self) -> StorageResult<ReadTransaction> {
-        self.get_handle()?.begin_read().map_err(convert_error)
-    }
-
-    /// Runs `update` in a transaction, and commits it unless `update` fails. The commit is not
-    /// durable until the next sync.
-    pub(crate) fn write<T>(
+    /// Queues `read`, which may run before the queued writes. `group_key` advances after it.
+    pub(crate) fn read<T: Send + 'static>(
         &self,
-        update: impl FnOnce(&WriteTransaction) -> StorageResult<T>,
-    ) -> StorageResult<T> {
-        self.run_transaction(Durability::None, update)
+        group_key: Option<RingKey>,
+        read: impl FnOnce(ReadTransaction) -> StorageResult<T> + Send + 'static,
+    ) -> Pending<T> {
+        let (operation, pending) = Operation::from_read(read);
+        self.jobs.borrow_mut().push_read(operation, group_key);
+        pending
     }
 
-    /// Runs `update` at the start of the next write or sync, which saves a transaction. Reads do
-    /// not see it until then.
+    /// Queues `read` for the state after exactly the queued writes. Later writes wait for it.
+    pub(crate) fn read_after_writes<T: Send + 'static>(
+        &self,
+        group_key: RingKey,
+        read: impl FnOnce(ReadTransaction) -> StorageResult<T> + Send + 'static,
+    ) -> Pending<T> {
+        let (operation, pending) = Operation::from_read(read);
+        self.jobs.borrow_mut().push_ordered(operation, Some(group_key), true);
+        pending
+    }
+
+    fn queue_write<T: Send + 'static>(
+        &self,
+        group_key: Option<RingKey>,
+        is_urgent: bool,
+        update: impl FnOnce(&WriteTransaction) -> StorageResult<T> + Send + 'static,
+    ) -> StorageResult<Pending<T>> {
+        self.get_handle()?;
+        let (operation, pending) = Operation::from_write(update);
+        self.jobs.borrow_mut().push_ordered(operation, group_key, is_urgent);
+        Ok(pending)
+    }
+
+    /// Queues `update`, which is not durable until the next sync. The writes that one call of a group
+    /// queues are durable together or not at all.
+    pub(crate) fn write(
+        &self,
+        update: impl FnOnce(&WriteTransaction) -> StorageResult + Send + 'static,
+    ) -> StorageResult {
+        self.queue_write(None, true, update).map(drop)
+    }
+
+    /// Like [`Self::write`], and advances `group_key` when the value of `update` is known.
+    pub(crate) fn write_for<T: Send + 'static>(
+        &self,
+        group_key: RingKey,
+        update: impl FnOnce(&WriteTransaction) -> StorageResult<T> + Send + 'static,
+    ) -> StorageResult<Pending<T>> {
+        self.queue_write(Some(group_key), true, update)
+    }
+
+    /// Like [`Self::write`], but `update` waits for the next write or sync, which saves a transaction.
     pub(crate) fn defer_write(
         &self,
-        update: impl Fn(&WriteTransaction) -> StorageResult + Send + 'static,
+        update: impl FnOnce(&WriteTransaction) -> StorageResult + Send + 'static,
     ) -> StorageResult {
-        // A sync starts only if the database is open.
-        self.get_handle()?;
-        self.deferred_writes.borrow_mut().push(Box::new(update));
-        Ok(())
+        self.queue_write(None, false, update).map(drop)
     }
 
-    fn run_transaction<T>(
-        &self,
-        durability: Durability,
-        update: impl FnOnce(&WriteTransaction) -> StorageResult<T>,
-    ) -> StorageResult<T> {
-        let mut transaction = self.get_handle()?.begin_write().map_err(convert_error)?;
-        transaction.set_durability(durability).map_err(convert_error)?;
-        self.deferred_writes.borrow().iter().try_for_each(|write| write(&transaction))?;
-        let value = update(&transaction)?;
-        transaction.commit().map_err(convert_error)?;
-        self.deferred_writes.borrow_mut().clear();
-        Ok(value)
+    /// Queues the deletion of the table of byte strings `name`, if that exists. Its space is freed later.
+    pub(crate) fn discard_table(&self, name: &str) -> StorageResult {
+        self.has_discarded_table.set(true);
+        let name = name.to_owned();
+        self.write(move |transaction| discarded_tables::rename_table(transaction, &name))
     }
 
-    /// Returns the number of a sync that will make all commits so far durable.
+    /// Returns the size of the entries that the next transaction may apply.
+    pub(crate) fn get_apply_limit(&self) -> usize {
+        self.apply_limit
+    }
+
+    /// Returns the number of a sync that will make all queued writes durable.
     pub(crate) fn request_sync(&self) -> SyncNumber {
         self.is_sync_requested.set(true);
         self.last_started_sync + 1
@@ -186,23 +247,72 @@ impl Database {
         sync_number <= self.last_finished_sync
     }
 
-    pub(crate) fn needs_sync(&self) -> bool {
-        self.is_sync_requested.get()
-            || self
-                .get_backend()
-                .is_some_and(|it| it.count_queued_pages() >= MAX_UNSYNCED_PAGE_COUNT)
+    /// Starts the queued operations that can run and, if `can_begin_sync`, a sync that is due.
+    pub(crate) fn start_jobs(&mut self, now: BootTime, can_begin_sync: bool) {
+        let Some((handle, backend)) = self.handle.get() else { return };
+        let needs_sync = can_begin_sync
+            && (self.is_sync_requested.get()
+                || backend.count_queued_pages() >= MAX_UNSYNCED_PAGE_COUNT);
+        if self.jobs.get_mut().start_jobs(now, handle, needs_sync) {
+            self.is_sync_requested.set(false);
+            self.last_started_sync += 1;
+        }
     }
 
-    /// Queues the writes of a sync in the backend, which the caller then flushes.
-    pub(crate) fn begin_sync(&mut self) -> StorageResult {
-        self.is_sync_requested.set(false);
-        self.last_started_sync += 1;
-        self.run_transaction(Durability::Immediate, |_| Ok(()))
+    /// Returns free pages to the file system, unless a job runs.
+    pub(crate) fn start_compaction(&mut self, now: BootTime) {
+        if let Some((handle, backend)) = self.handle.get()
+            && self.jobs.get_mut().start_compaction(now, handle, backend)
+        {
+            self.is_compaction_due = false;
+            self.request_sync();
+        }
     }
 
-    /// Records the success of a flush that started after the latest [`Self::begin_sync`].
-    pub(crate) fn finish_sync(&mut self) {
-        self.last_finished_sync = self.last_started_sync;
+    pub(crate) fn take_job(&mut self) -> Option<DatabaseJob> {
+        self.jobs.get_mut().new_jobs.pop_front()
+    }
+
+    /// Returns the start of the running job that writes.
+    pub(crate) fn get_write_start(&self) -> Option<BootTime> {
+        self.jobs.borrow().get_write_start()
+    }
+
+    /// Ends the job `number`. Returns the groups that wait for it, and its duration if it wrote.
+    pub(crate) fn finish_job(
+        &mut self,
+        now: BootTime,
+        number: u64,
+    ) -> StorageResult<(BTreeSet<RingKey>, Duration)> {
+        let Some(job) = self.jobs.get_mut().finish_job(now, number)? else {
+            return Ok(Default::default());
+        };
+        match job.kind {
+            JobKind::Read => return Ok((job.group_keys, Duration::ZERO)),
+            JobKind::Sync => self.last_committed_sync = self.last_started_sync,
+            JobKind::Write | JobKind::Compaction => {}
+        }
+        self.apply_limit = if job.duration > TARGET_WRITE_DURATION {
+            self.apply_limit / 2
+        } else {
+            self.apply_limit + self.apply_limit / 8
+        }
+        .clamp(APPLY_BYTES.start, APPLY_BYTES.end);
+        Ok((job.group_keys, job.duration))
+    }
+
+    /// Returns whether the backend has queued the writes of a sync.
+    pub(crate) fn needs_flush(&self) -> bool {
+        self.last_finished_sync < self.last_committed_sync
+    }
+
+    pub(crate) fn begin_flush(&mut self) {
+        self.last_flushing_sync = self.last_committed_sync;
+    }
+
+    /// Records the success of a flush that started after the latest [`Self::begin_flush`].
+    pub(crate) fn finish_flush(&mut self) {
+        self.last_finished_sync = self.last_flushing_sync;
     }
 }
 

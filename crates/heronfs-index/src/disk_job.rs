@@ -22,6 +22,8 @@ const LATENCY_SAMPLE_COUNT: usize = 5;
 const SLOW_JOB_DURATION: Duration = Duration::from_secs(1);
 /// A disk accepts no writes while a job has run for this long.
 const STALLED_JOB_DURATION: Duration = Duration::from_secs(10);
+/// A transaction that takes this long waits for reads, and counts like a slow fsync.
+const SLOW_TRANSACTION_DURATION: Duration = Duration::from_millis(250);
 
 /// A flush of all groups' writes, or one step of the scrub. One exists at a time.
 #[derive(Clone, Debug)]
@@ -67,6 +69,10 @@ pub(crate) struct DiskScheduler {
     next_space_check: Option<BootTime>,
     latencies: VecDeque<Duration>,
     median_latency: Duration,
+    /// The start of the running [`crate::DatabaseJob`] that writes. Syncs wait for it.
+    pub(crate) transaction_start: Option<BootTime>,
+    /// The longest slow one since the last flush.
+    slow_transaction_duration: Duration,
 }
 
 impl DiskScheduler {
@@ -80,25 +86,33 @@ impl DiskScheduler {
         self.running.is_none()
     }
 
+    /// Returns whether a flush could start at once for a sync that is committed now.
+    pub(crate) fn can_begin_sync(&self) -> bool {
+        self.is_idle() && self.full_since.is_none()
+    }
+
+    pub(crate) fn record_transaction(&mut self, duration: Duration) {
+        if duration >= SLOW_TRANSACTION_DURATION {
+            self.slow_transaction_duration = self.slow_transaction_duration.max(duration);
+        }
+    }
+
     /// Starts a job if one is due. Requires [`Self::is_idle`]. `scrub_offset` is that of a due step.
     pub(crate) fn start_job(
         &mut self,
         now: BootTime,
         database: &mut Database,
         scrub_offset: Option<u64>,
-    ) -> StorageResult {
-        let needs_commit = self.full_since.is_none() && database.needs_sync();
+    ) {
+        let needs_flush = self.full_since.is_none() && database.needs_flush();
         let is_check_due = self.next_space_check.is_some_and(|time| time <= now);
-        if (scrub_offset.is_some() || needs_commit || is_check_due)
+        if (scrub_offset.is_some() || needs_flush || is_check_due)
             && let Some(backend) = database.get_backend().cloned()
         {
-            if scrub_offset.is_none() && needs_commit {
-                database.begin_sync()?;
-            }
+            database.begin_flush();
             let job = DiskJob { backend, scrub_offset, result: Arc::default() };
             (self.new_job, self.running) = (Some(job.clone()), Some((job, now)));
         }
-        Ok(())
     }
 
     /// Ends the running job, which took `duration`, and returns its result if it was a scrub step.
@@ -117,7 +131,7 @@ impl DiskScheduler {
         (self.full_since, self.accepted_writes) = match result {
             JobResult::Scrub(result) => return Ok(Some(result)),
             JobResult::Flush(Ok((sync_count, accepted_writes))) => {
-                database.finish_sync();
+                database.finish_flush();
                 duration.checked_div(sync_count).into_iter().for_each(|it| self.record_latency(it));
                 (None, accepted_writes)
             }
@@ -132,6 +146,7 @@ impl DiskScheduler {
     }
 
     fn record_latency(&mut self, latency: Duration) {
+        let latency = latency + std::mem::take(&mut self.slow_transaction_duration);
         self.latencies.push_front(latency.max(Duration::from_millis(1)));
         self.latencies.truncate(LATENCY_SAMPLE_COUNT);
         let mut sorted = Vec::from(self.latencies.clone());
@@ -139,16 +154,12 @@ impl DiskScheduler {
         self.median_latency = sorted[sorted.len() / 2];
     }
 
-    /// Returns how long the running job has taken, or zero if that is not unusual.
+    /// Returns how long the running job or transaction has taken, or zero if that is not unusual.
     fn measure_slow_job(&self, now: BootTime) -> Duration {
-        match &self.running {
-            Some((job, start))
-                if now - *start >= SLOW_JOB_DURATION && job.result.lock().is_none() =>
-            {
-                now - *start
-            }
-            _ => Duration::ZERO,
-        }
+        let unfinished_job = self.running.as_ref().filter(|(job, _)| job.result.lock().is_none());
+        let starts = unfinished_job.map(|(_, start)| *start).into_iter();
+        let duration = starts.chain(self.transaction_start).min().map(|start| now - start);
+        duration.filter(|duration| *duration >= SLOW_JOB_DURATION).unwrap_or_default()
     }
 
     pub(crate) fn get_state(&self, now: BootTime) -> DiskState {

@@ -25,7 +25,7 @@ use crate::leader::is_change_incomplete;
 use crate::recovery::Recovery;
 use crate::recovery::quorum::is_counted;
 use crate::requests::{Caller, Requests};
-use crate::store::Store;
+use crate::store::{Applied, Store};
 use crate::{HostedGroup, IndexOutput, ReplyToken};
 
 /// How long a running member leaves the search for a leader to an ordinary election.
@@ -153,11 +153,8 @@ impl Group {
         if !configuration.is_some_and(|members| members.has_voter_on(context.local.peer_id)) {
             return context.host.reply(token, Response::Index(IndexError::NotVoter.into()));
         }
-        let is_current = self.instance.as_ref().is_some_and(|Instance { node, .. }| {
-            node.configuration.is_voter(self.member_id)
-                && node.get_applied_index() >= node.configuration.position.index
-        });
-        self.requests.insert(context.host, Caller::Client(token), identity, request, is_current);
+        let index = self.instance.as_ref().and_then(Instance::get_tentative_read_index);
+        self.requests.insert(context.host, Caller::Client(token), identity, request, index);
     }
 
     pub(crate) fn handle_peers(
@@ -238,9 +235,27 @@ impl Group {
         store.durability.poll_syncs(context);
     }
 
+    /// Passes on the results of the commands that the database has applied.
+    fn poll_applied(&mut self, context: &mut Context) -> StorageResult {
+        let store = self.instance.as_mut().map_or(&mut self.idle_store, |it| it.node.store_mut());
+        for applied in store.poll_applied()? {
+            match (applied, self.get_leader_mut()) {
+                (Applied::Command { index, response }, Some(leader)) => {
+                    leader.proposals.record_response(context.now, index, response);
+                }
+                (Applied::Command { .. }, None) => {}
+                (Applied::GrantRemoval(removal), _) => {
+                    context.host.outputs.push_back(IndexOutput::GrantRemoved(removal));
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Does all work that is due, and registers the next deadline.
     pub(crate) fn run_due_work(&mut self, context: &mut Context) -> StorageResult {
         self.poll_syncs(context);
+        self.poll_applied(context)?;
         self.answer_reservations(context);
         self.send_promise(context);
         let needs_leader = self.requests.needs_leader() || self.is_handover_pending;
@@ -259,7 +274,7 @@ impl Group {
         let (now, instance) = (context.now, self.instance.as_ref());
         let store = instance.map_or(&self.idle_store, |instance| instance.node.store());
         let describe_wait = || self.recovery.as_ref()?.describe_wait(now, store);
-        self.requests.process_pending(context, instance, describe_wait)?;
+        self.requests.process_pending(context, instance, describe_wait);
         self.advance_recovery(context)?;
         self.advance_deletion_checks(context.host);
         self.update_hosting(context);

@@ -17,12 +17,10 @@ use crate::leader::{KnownTime, Leader};
 use crate::node::Node;
 use crate::raft_codec::{from_raft_message, to_raft_message};
 use crate::snapshot::SnapshotReceiver;
-use crate::store::{Applied, Store};
+use crate::store::Store;
 
 /// One transaction applies at most this many entries, so that messages are not delayed for long.
 const MAX_APPLY_COUNT: usize = 256;
-/// The same for their size.
-const MAX_APPLY_BYTES: usize = 256 << 10;
 /// A follower without requests waits this long before it applies commands. A transaction costs more
 /// than its commands, and delays the replies that the leader's next round needs.
 const APPLY_DELAY: Duration = Duration::from_millis(20);
@@ -80,6 +78,15 @@ impl Instance {
     pub(crate) fn get_leader(&self, now: BootTime) -> Option<Contact> {
         let contact = self.node.get_contact(MemberId(self.node.raft.leader_id));
         contact.filter(|_| self.node.is_leader() || !self.monitor.is_leader_suspected(now))
+    }
+
+    /// Returns the entry that a tentative read waits for, or `None` if this member is not a voter
+    /// that has caught up. Only the entries that [`APPLY_DELAY`] holds back are worth waiting for.
+    pub(crate) fn get_tentative_read_index(&self) -> Option<u64> {
+        let Node { raft, configuration, .. } = &self.node;
+        let applied_index = self.node.get_applied_index();
+        (configuration.is_voter(MemberId(raft.id)) && applied_index >= configuration.position.index)
+            .then(|| raft.raft_log.committed.min(applied_index + MAX_DELAYED_COUNT))
     }
 
     /// Returns how much longer than usual the leader needs for one round trip.
@@ -207,26 +214,27 @@ impl Instance {
     ) -> StorageResult {
         self.store_entries(context)?;
         self.node.update_own_progress();
-        if has_reads || !self.delay_apply(context) {
+        if !self.node.store().is_applying() && (has_reads || !self.delay_apply(context)) {
             self.apply_deadline = None;
             self.apply_committed_entries(context)?;
         }
         match &mut self.leader {
             Some(leader) => {
                 self.takeover.check_success(&self.node);
-                leader.run_due_work(context, &mut self.node)?;
+                leader.run_due_work(context, &mut self.node);
                 self.known_time = leader.get_known_time();
             }
             None => self.monitor.check_leader(context, &mut self.node, needs_leader),
         }
         self.update_role(context);
-        self.snapshot_receiver.acknowledge_pages(context, &self.node)?;
+        self.snapshot_receiver.acknowledge_pages(context, &mut self.node)?;
         if context.now - self.last_append >= IDLE_DELAY {
             let required_index = self.get_required_index(context.now);
             self.node.store_mut().compact_idle_log(&context.host.database, required_index)?;
         }
         self.store_entries(context)?;
-        self.send_messages(context)
+        self.send_messages(context);
+        Ok(())
     }
 
     fn store_entries(&mut self, context: &mut Context) -> StorageResult {
@@ -253,9 +261,9 @@ impl Instance {
     }
 
     fn apply_committed_entries(&mut self, context: &mut Context) -> StorageResult {
-        let mut byte_count = 0;
+        let (mut byte_count, max_bytes) = (0, context.host.database.get_apply_limit());
         let is_within_limit = |index: &u64| {
-            let is_within_limit = byte_count < MAX_APPLY_BYTES;
+            let is_within_limit = byte_count < max_bytes;
             byte_count +=
                 self.node.store().log().get_entry(*index).map_or(0, |entry| entry.data.len());
             is_within_limit
@@ -265,36 +273,21 @@ impl Instance {
         else {
             return Ok(());
         };
-        for applied in self.node.store_mut().apply(&context.host.database, last_index)? {
-            match (applied, &mut self.leader) {
-                (Applied::Command { index, response }, Some(leader)) => {
-                    leader.proposals.record_response(context.now, index, response);
-                }
-                (Applied::Command { .. }, None) => {}
-                (Applied::GrantRemoval(removal), _) => {
-                    context.host.outputs.push_back(crate::IndexOutput::GrantRemoved(removal));
-                }
-                (Applied::Configuration(next), leader) => {
-                    if self.node.store().has_forgotten_voter(&next, context.local.peer_id) {
-                        context.host.history.record_old_disk(context.now);
-                    }
-                    if let Some(previous) = self.node.apply_configuration(next)?
-                        && let Some(leader) = leader
-                    {
-                        leader.handle_configuration_change(context, &self.node, &previous);
-                    }
-                }
+        for next in self.node.store_mut().apply(&context.host.database, last_index)? {
+            if self.node.store().has_forgotten_voter(&next, context.local.peer_id) {
+                context.host.history.record_old_disk(context.now);
+            }
+            if let Some(previous) = self.node.apply_configuration(next)?
+                && let Some(leader) = &mut self.leader
+            {
+                leader.handle_configuration_change(context, &self.node, &previous);
             }
         }
         self.node.raft.commit_apply(last_index);
-        if last_index < self.node.raft.raft_log.committed {
-            // Not in this round of outputs: queued inputs come first.
-            context.wake_at(context.now);
-        }
         Ok(())
     }
 
-    fn send_messages(&mut self, context: &mut Context) -> StorageResult {
+    fn send_messages(&mut self, context: &mut Context) {
         let mut messages = std::mem::take(&mut self.node.raft.msgs);
         let durable_index = self.node.store().durability.log_index;
         self.acknowledgements.limit_messages(&mut messages, self.node.raft.term, durable_index);
@@ -303,7 +296,7 @@ impl Instance {
             let Some(contact) = self.node.get_contact(member_id) else { continue };
             match (message.msg_type, &mut self.leader) {
                 (MessageType::MsgSnapshot, Some(leader)) => {
-                    leader.start_snapshot(context, &self.node, member_id, contact)?;
+                    leader.start_snapshot(context, &self.node, member_id, contact);
                 }
                 (MessageType::MsgAppend | MessageType::MsgHeartbeat, Some(leader)) => {
                     leader.followers.record_sent(context, member_id);
@@ -326,6 +319,5 @@ impl Instance {
                 context.send(contact, MessageBody::Raft(message));
             }
         }
-        Ok(())
     }
 }

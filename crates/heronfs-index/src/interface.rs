@@ -71,6 +71,8 @@ pub enum IndexInput {
     VolumeConfirmed { volume_id: VolumeId, request_time: BootTime },
     /// [`crate::DiskJob::run`] has returned, after this long. This input must not be dropped.
     DiskJobFinished(Duration),
+    /// The result of [`crate::DatabaseJob::run`]. This input must not be dropped.
+    DatabaseJobFinished(u64),
 }
 
 /// An output of the service.

@@ -32,10 +32,10 @@ use self::proposals::Proposals;
 use self::three_voters::find_blocking_voter;
 pub(crate) use self::three_voters::{is_change_incomplete, list_sets_of_three};
 use crate::context::{Context, Sender};
-use crate::database::StorageResult;
 use crate::node::Node;
 use crate::recovery::quorum::is_counted;
 use crate::snapshot::{SnapshotSender, TransferStatus};
+use crate::store::PendingRead;
 
 /// The least interval between checks for expired uploads and versions. An idle leader checks at
 /// each heartbeat.
@@ -57,6 +57,8 @@ pub(crate) struct Leader {
     next_substitute_lookup: BootTime,
     /// The index of the last maintenance entry.
     maintenance_index: u64,
+    /// Whether a maintenance entry is due.
+    maintenance_check: Option<PendingRead<bool>>,
     /// When a voter or an invited peer that cannot join this generation last reported.
     last_exclusion_report: Option<BootTime>,
 }
@@ -75,6 +77,7 @@ impl Leader {
             next_address_lookup: now,
             next_substitute_lookup: now,
             maintenance_index: 0,
+            maintenance_check: None,
             last_exclusion_report: None,
         }
     }
@@ -183,11 +186,8 @@ impl Leader {
         node: &Node,
         member_id: MemberId,
         contact: Contact,
-    ) -> StorageResult {
-        let mut sender = SnapshotSender::new(context, node, member_id, contact)?;
-        sender.send_pages(context)?;
-        self.snapshots.insert(member_id, sender);
-        Ok(())
+    ) {
+        self.snapshots.insert(member_id, SnapshotSender::new(context, node, member_id, contact));
     }
 
     pub(crate) fn handle_snapshot_ack(
@@ -203,7 +203,7 @@ impl Leader {
         }
     }
 
-    pub(crate) fn run_due_work(&mut self, context: &mut Context, node: &mut Node) -> StorageResult {
+    pub(crate) fn run_due_work(&mut self, context: &mut Context, node: &mut Node) {
         self.followers.delay =
             context.host.round_trips.get_median_delay(context.now, &node.configuration, None);
         // A clone of this peer can replace it. Raft panics if a leader then commits an entry.
@@ -211,9 +211,9 @@ impl Leader {
         if is_removed || self.followers.has_lost_quorum(context, node) {
             tracing::warn!(group = %context.group_id, is_removed, "the index leader has lost its quorum");
             node.raft.become_follower(self.term, raft::INVALID_ID);
-            return Ok(());
+            return;
         }
-        self.advance_snapshots(context, node)?;
+        self.advance_snapshots(context, node);
         self.membership.propose_changes(context, node, &mut self.followers);
         if let Some(voter) = find_blocking_voter(context.now, node, &self.followers)
             && context.poll_interval(&mut self.next_address_lookup, HEARTBEAT_INTERVAL)
@@ -226,17 +226,16 @@ impl Leader {
         {
             context.find_peers();
         }
-        self.clock.update(context, node, &mut self.followers)?;
-        self.proposals.process_pending(context, node, &mut self.followers, &mut self.clock)?;
-        self.propose_maintenance(context, node)?;
+        self.clock.update(context, node, &mut self.followers);
+        self.proposals.process_pending(context, node, &mut self.followers, &mut self.clock);
+        self.propose_maintenance(context, node);
         self.commit_quorum.update(context, node, &self.followers, &self.proposals);
         self.followers.send_heartbeats(context, node);
-        Ok(())
     }
 
-    fn advance_snapshots(&mut self, context: &mut Context, node: &mut Node) -> StorageResult {
+    fn advance_snapshots(&mut self, context: &mut Context, node: &mut Node) {
         for (member_id, mut sender) in std::mem::take(&mut self.snapshots) {
-            match sender.send_pages(context)? {
+            match sender.send_pages(context) {
                 TransferStatus::Running => drop(self.snapshots.insert(member_id, sender)),
                 status => {
                     let is_failure = status == TransferStatus::Failed;
@@ -245,30 +244,34 @@ impl Leader {
                 }
             }
         }
-        Ok(())
     }
 
-    fn propose_maintenance(&mut self, context: &mut Context, node: &mut Node) -> StorageResult {
+    fn propose_maintenance(&mut self, context: &mut Context, node: &mut Node) {
         if context.now < self.next_maintenance
-            || node.get_applied_index() < self.maintenance_index
-            || !node.raft.apply_to_current_term()
+            || node.store().summary().index < self.maintenance_index
+            || !node.has_applied_current_term()
             || node.raft.lead_transferee.is_some()
         {
-            return Ok(());
+            return;
         }
-        let (namespace, transaction) =
-            (node.store().get_namespace(), context.host.database.begin_read()?);
         let command = self.clock.build_command(context, None);
-        // Two of three voters can commit an expiry, but they refuse the renewal that prevents it.
-        if (self.clock.is_running() || !namespace.has_derived_records(&transaction)?)
-            && namespace.is_maintenance_due(&transaction, &command)?
-        {
+        let Some(check) = &self.maintenance_check else {
+            let is_running = self.clock.is_running();
+            let check = node.store().read_state(&context.host.database, move |it, namespace| {
+                // Two of three voters can commit an expiry, but they refuse the renewal that prevents it.
+                Ok((is_running || !namespace.has_derived_records(it)?)
+                    && namespace.is_maintenance_due(it, &command)?)
+            });
+            return self.maintenance_check = Some(check);
+        };
+        let Some(result) = check.take_value() else { return };
+        self.maintenance_check = None;
+        if result.is_some_and(|(_, is_due)| is_due) {
             self.maintenance_index = self.clock.propose_command(node, &command);
             node.raft.bcast_append();
         } else {
             self.next_maintenance = context.now + MAINTENANCE_INTERVAL;
         }
-        Ok(())
     }
 }
 

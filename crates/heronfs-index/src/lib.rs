@@ -1,7 +1,8 @@
 //! Sans-IO index groups: Raft, voter replacement and recovery.
 //!
 //! [`IndexService`] runs every group that has a member on one peer. It has no sockets and reads no
-//! clock. It reads its [`IndexStorage`] directly, and leaves writes and fsyncs to a [`DiskJob`].
+//! clock. It opens and closes its [`IndexStorage`], while no group runs. It leaves each transaction
+//! to a [`DatabaseJob`], and the file's writes and fsyncs to a [`DiskJob`].
 
 mod acknowledgement;
 mod backend;
@@ -27,6 +28,7 @@ mod snapshot;
 mod store;
 
 pub use backend::{FileStorage, IndexFile, IndexStorage, MemoryStorage};
+pub use database::{DatabaseJob, MAX_DATABASE_JOB_COUNT};
 pub use disk_job::DiskJob;
 pub use inspect::{StoredIds, read_stored_ids};
 pub use interface::*;

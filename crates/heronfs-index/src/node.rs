@@ -144,6 +144,11 @@ impl Node {
         self.store().record().applied.index
     }
 
+    /// Returns whether reads see an entry of the current term, and so every earlier committed one.
+    pub(crate) fn has_applied_current_term(&self) -> bool {
+        self.store().log().get_term(self.store().summary().index) == Some(self.raft.term)
+    }
+
     pub(crate) fn is_leader(&self) -> bool {
         self.raft.state == StateRole::Leader
     }

@@ -20,8 +20,8 @@ use heronfs_proto::{BootTime, Contact, Identity};
 use self::closed_replies::ClosedReplies;
 use crate::ReplyToken;
 use crate::context::{Context, Host};
-use crate::database::StorageResult;
 use crate::instance::Instance;
+use crate::store::PendingRead;
 
 /// A request is answered with an error after this long.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -33,8 +33,10 @@ const FORWARD_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const REJECTED_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// The largest number of pending requests in one group. A request beyond it is refused.
 const MAX_PENDING_COUNT: usize = 16_384;
-/// A pass answers at most this many queries, so that Raft messages are handled in between.
-const MAX_ANSWERS_PER_PASS: usize = 256;
+/// The largest number of queries in one job. One that misses the cache delays the others.
+const MAX_BATCH_LENGTH: usize = 16;
+/// The largest number of jobs with queries of one group. Raft messages are handled between them.
+const MAX_BATCH_COUNT: usize = 16;
 /// Later queries wait for the next read index request, which bounds the leader's load. With two, a
 /// query rarely waits, and one lost message stalls nothing.
 const MAX_UNANSWERED_READ_REQUESTS: usize = 2;
@@ -92,13 +94,22 @@ struct ForwardedRequest {
     next_attempt: BootTime,
 }
 
+/// The queries of one job.
+#[derive(Debug)]
+struct QueryBatch {
+    /// Empty once they have timed out.
+    reads: Vec<PendingRequest>,
+    responses: PendingRead<Vec<IndexResponse>>,
+}
+
 /// The pending requests of one group.
 #[derive(Debug, Default)]
 pub(crate) struct Requests {
-    /// The queries that any applied state may answer, oldest first.
-    tentative_reads: VecDeque<PendingRequest>,
+    /// The queries that need no read index, oldest first, each with the entry that it waits for.
+    tentative_reads: VecDeque<(PendingRequest, u64)>,
     /// The queries that need a read index, oldest first.
     reads: VecDeque<PendingRequest>,
+    batches: Vec<QueryBatch>,
     /// Maps a token to a read index that was requested after every read up to it had arrived.
     read_indexes: BTreeMap<u64, u64>,
     /// The tokens of the read index requests of `read_request_term` that have no reply.
@@ -122,14 +133,14 @@ impl Requests {
         !self.reads.is_empty() || !self.tentative_reads.is_empty()
     }
 
-    /// Accepts a request. `is_current` permits a tentative answer from the local state.
+    /// Accepts a request. `tentative_index` permits a tentative answer from a state with that entry.
     pub(crate) fn insert(
         &mut self,
         host: &mut Host,
         caller: Caller,
         identity: Identity,
         request: IndexRequest,
-        is_current: bool,
+        tentative_index: Option<u64>,
     ) {
         self.last_token += 1;
         let (token, deadline) = (self.last_token, host.now + REQUEST_TIMEOUT);
@@ -143,15 +154,17 @@ impl Requests {
         let IndexRequest::Query { query, consistency } = &pending.request else {
             return self.forward_request(pending);
         };
-        match (query, consistency) {
+        match (query, consistency, tentative_index) {
             // `answer_reads` forwards a `GetBlobStatuses` if a blob is dead.
-            (_, Consistency::Tentative) if is_current => self.tentative_reads.push_back(pending),
+            (_, Consistency::Tentative, Some(index)) => {
+                self.tentative_reads.push_back((pending, index))
+            }
             // This answer permits a deletion, so the leader gives it only from a state that is on
             // enough peers.
-            (Query::GetBlobStatuses(_), _) => self.forward_request(pending),
+            (Query::GetBlobStatuses(_), ..) => self.forward_request(pending),
             // This answer tells a client that a mutation can be acknowledged now. A majority of a
             // group of 3 serves reads, but cannot do that.
-            (Query::GetSequence, Consistency::Linearizable) => self.forward_request(pending),
+            (Query::GetSequence, Consistency::Linearizable, _) => self.forward_request(pending),
             _ => self.reads.push_back(pending),
         }
     }
@@ -164,7 +177,9 @@ impl Requests {
     pub(crate) fn fail_all(&mut self, host: &mut Host, reason: &str) {
         self.closed_replies.return_all(host);
         let forwarded = std::mem::take(&mut self.forwarded).into_values();
-        let reads = self.tentative_reads.drain(..).chain(self.reads.drain(..));
+        let reads =
+            self.tentative_reads.drain(..).map(|(pending, _)| pending).chain(self.reads.drain(..));
+        let reads = reads.chain(self.batches.drain(..).flat_map(|batch| batch.reads));
         for pending in reads.chain(forwarded.map(|forwarded| forwarded.pending)) {
             pending.fail(host, reason);
         }
@@ -208,9 +223,10 @@ impl Requests {
         context: &mut Context,
         instance: Option<&Instance>,
         describe_wait: impl FnOnce() -> Option<String>,
-    ) -> StorageResult {
+    ) {
+        self.answer_reads(context, instance.and_then(|it| it.get_leader(context.now)).is_some());
         if let Some(instance) = instance {
-            self.answer_reads(context, instance)?;
+            self.start_reads(context, instance);
             if let Some(leader) = instance.get_leader(context.now) {
                 // The reply needs a round trip to the leader, and one from there to the followers.
                 let (term, reply_delay) = (instance.node.raft.term, 2 * instance.get_delay());
@@ -222,7 +238,6 @@ impl Requests {
         self.closed_replies.process_held(context);
         let first_token = self.reads.front().map_or(u64::MAX, |pending| pending.token);
         self.read_indexes.retain(|&token, _| token >= first_token);
-        Ok(())
     }
 
     fn expire_requests(
@@ -234,13 +249,21 @@ impl Requests {
             let suffix = describe_wait().map(|text| format!("; {text}")).unwrap_or_default();
             format!("no quorum of voters answered within {REQUEST_TIMEOUT:?}{suffix}")
         });
-        for reads in [&mut self.tentative_reads, &mut self.reads] {
-            while let Some(pending) = reads.pop_front_if(|pending| context.is_due(pending.deadline))
-            {
-                pending.fail(context.host, &reason);
-            }
-            if reads.is_empty() {
-                reads.shrink_to(MAX_ANSWERS_PER_PASS);
+        while let Some(pending) =
+            self.reads.pop_front_if(|it| context.is_due(it.deadline)).or_else(|| {
+                Some(self.tentative_reads.pop_front_if(|(it, _)| context.is_due(it.deadline))?.0)
+            })
+        {
+            pending.fail(context.host, &reason);
+        }
+        if !self.has_reads() {
+            self.reads.shrink_to(MAX_BATCH_LENGTH * MAX_BATCH_COUNT);
+            self.tentative_reads.shrink_to(MAX_BATCH_LENGTH * MAX_BATCH_COUNT);
+        }
+        for batch in &mut self.batches {
+            if batch.reads.iter().any(|pending| context.is_due(pending.deadline)) {
+                let reason = "the disk of the voter is too slow to read";
+                batch.reads.drain(..).for_each(|pending| pending.fail(context.host, reason));
             }
         }
         while let Some(entry) = self.forwarded.first_entry()
@@ -256,43 +279,59 @@ impl Requests {
             let read_index = self.read_indexes.range(pending.token..).next();
             read_index.is_some_and(|(_, &index)| index <= applied_index)
         };
-        self.reads.pop_front_if(is_ready).or_else(|| self.tentative_reads.pop_front())
+        self.reads.pop_front_if(is_ready).or_else(|| {
+            Some(self.tentative_reads.pop_front_if(|(_, index)| *index <= applied_index)?.0)
+        })
     }
 
-    fn answer_reads(&mut self, context: &mut Context, instance: &Instance) -> StorageResult {
+    fn start_reads(&mut self, context: &Context, instance: &Instance) {
         let store = instance.node.store();
-        if !store.has_log() {
-            return Ok(());
-        }
-        let ready_reads = std::iter::from_fn(|| self.pop_ready_read(store.record().applied.index));
-        let ready_reads: Vec<_> = ready_reads.take(MAX_ANSWERS_PER_PASS).collect();
-        match ready_reads.len() {
-            0 => return Ok(()),
-            MAX_ANSWERS_PER_PASS => context.wake_at(context.now),
-            _ => {}
-        }
-        let responses = match run_queries(context, instance, &ready_reads) {
-            Ok(responses) => responses,
-            Err(error) => {
-                // The group shuts down, and `fail_all` answers them.
-                self.reads.extend(ready_reads);
-                return Err(error);
+        let applied_index = store.summary().index;
+        while applied_index > 0 && self.batches.len() < MAX_BATCH_COUNT {
+            let reads = std::iter::from_fn(|| self.pop_ready_read(applied_index));
+            let reads: Vec<_> = reads.take(MAX_BATCH_LENGTH).collect();
+            if reads.is_empty() {
+                return;
             }
-        };
-        for (pending, response) in ready_reads.into_iter().zip(responses) {
-            // A voter that is cut off must not postpone the reclaim of the caller's blobs.
-            if let Ok(Reply::BlobStatuses(statuses)) = &response.result
-                && (statuses.contains(&BlobStatus::Dead)
-                    || instance.get_leader(context.now).is_none())
-            {
-                self.forward_request(pending);
-                // The next pass starts to measure the leader's silence.
-                context.wake_at(context.now);
-            } else {
-                self.closed_replies.send_or_hold(context, pending, response);
+            let queries = Vec::from_iter(reads.iter().map(|pending| match &pending.request {
+                IndexRequest::Query { query, .. } => (pending.identity.clone(), query.clone()),
+                _ => unreachable!("only a query is queued as a read"),
+            }));
+            let responses = store.read_state(&context.host.database, move |it, namespace| {
+                queries
+                    .iter()
+                    .map(|(identity, query)| namespace.query(it, identity, query))
+                    .collect()
+            });
+            self.batches.push(QueryBatch { reads, responses });
+        }
+    }
+
+    /// Answers the queries whose jobs have finished.
+    fn answer_reads(&mut self, context: &mut Context, has_leader: bool) {
+        for batch in std::mem::take(&mut self.batches) {
+            let Some(result) = batch.responses.take_value() else {
+                self.batches.push(batch);
+                continue;
+            };
+            let Some((_, responses)) = result else {
+                let reason = "the voter has discarded its state";
+                batch.reads.into_iter().for_each(|pending| pending.fail(context.host, reason));
+                continue;
+            };
+            for (pending, response) in batch.reads.into_iter().zip(responses) {
+                // A voter that is cut off must not postpone the reclaim of the caller's blobs.
+                if let Ok(Reply::BlobStatuses(statuses)) = &response.result
+                    && (statuses.contains(&BlobStatus::Dead) || !has_leader)
+                {
+                    self.forward_request(pending);
+                    // The next pass starts to measure the leader's silence.
+                    context.wake_at(context.now);
+                } else {
+                    self.closed_replies.send_or_hold(context, pending, response);
+                }
             }
         }
-        Ok(())
     }
 
     fn send_forwarded_requests(
@@ -344,21 +383,4 @@ impl Requests {
         }
         context.wake_at(self.next_read_retry);
     }
-}
-
-/// Answers `reads`, which are queries, from the applied state in one transaction.
-fn run_queries(
-    context: &mut Context,
-    instance: &Instance,
-    reads: &[PendingRequest],
-) -> StorageResult<Vec<IndexResponse>> {
-    let transaction = context.host.database.begin_read()?;
-    let namespace = instance.node.store().get_namespace();
-    let run_query = |pending: &PendingRequest| match &pending.request {
-        IndexRequest::Query { query, .. } => {
-            namespace.query(&transaction, &pending.identity, query)
-        }
-        _ => unreachable!("only a query is queued as a read"),
-    };
-    reads.iter().map(run_query).collect()
 }

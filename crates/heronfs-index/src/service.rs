@@ -14,13 +14,19 @@ use heronfs_proto::index::{IndexError, UnixTime};
 use heronfs_proto::{BootTime, Contact, FeatureLevel, Identity, PeerId, RingKey, Role, VolumeId};
 
 use crate::context::{Context, Host, Sender};
-use crate::database::{StorageResult, is_corruption, is_unreadable};
+use crate::database::{
+    StorageResult, TableDeletion, find_discarded_table, is_corruption, is_unreadable,
+};
 use crate::failed_storage::{FailedStorage, describe_stores};
 use crate::group::Group;
 use crate::history::is_small_group;
 use crate::scrub::Scrub;
 use crate::store::Store;
-use crate::{DiskJob, IndexConfig, IndexInput, IndexOutput, IndexStatus, IndexStorage, ReplyToken};
+use crate::store::tables::read_reservations;
+use crate::{
+    DatabaseJob, DiskJob, IndexConfig, IndexInput, IndexOutput, IndexStatus, IndexStorage,
+    ReplyToken,
+};
 
 /// The number of groups in which the peer is no member, or no longer one, beyond which it evicts
 /// the least recently used ones.
@@ -65,6 +71,7 @@ pub struct IndexService {
     status: Option<IndexStatus>,
     is_handing_over: bool,
     scrub: Scrub,
+    table_deletion: TableDeletion,
 }
 
 impl IndexService {
@@ -86,6 +93,7 @@ impl IndexService {
             status: None,
             is_handing_over: false,
             scrub: Scrub::default(),
+            table_deletion: TableDeletion::default(),
         }
     }
 
@@ -137,6 +145,7 @@ impl IndexService {
                 self.load_deadline.get_or_insert(now);
             }
             IndexInput::DiskJobFinished(duration) => self.finish_disk_job(duration),
+            IndexInput::DatabaseJobFinished(number) => self.finish_database_job(number),
             IndexInput::VolumeDeleted(volume_id) => self.delete_group(volume_id),
             IndexInput::VolumeConfirmed { volume_id, request_time } => {
                 self.update_group(volume_id.ring_key(), |group, context| {
@@ -166,12 +175,40 @@ impl IndexService {
         self.host.disk.new_job.take()
     }
 
-    fn start_disk_job(&mut self) -> StorageResult {
-        if !self.host.disk.is_idle() {
-            return Ok(());
+    /// Returns a job to run. Call until `None`, after [`Self::poll_output`] returns `None`.
+    pub fn poll_database_job(&mut self) -> Option<DatabaseJob> {
+        self.host.database.take_job()
+    }
+
+    fn start_jobs(&mut self) -> StorageResult {
+        if self.host.disk.is_idle() {
+            let scrub_offset = self.scrub.start_step(&mut self.host);
+            self.host.disk.start_job(self.host.now, &mut self.host.database, scrub_offset);
         }
-        let scrub_offset = self.scrub.start_step(&mut self.host);
-        self.host.disk.start_job(self.host.now, &mut self.host.database, scrub_offset)
+        let Host { now, database, disk, .. } = &mut self.host;
+        self.table_deletion.run_due_step(database)?;
+        database.start_jobs(*now, disk.can_begin_sync());
+        // A leader must not wait for this long.
+        if database.is_compaction_due
+            && self.table_deletion.is_idle()
+            && !self.groups.values().any(Group::is_leader)
+        {
+            database.start_compaction(*now);
+        }
+        disk.transaction_start = database.get_write_start();
+        Ok(())
+    }
+
+    fn finish_database_job(&mut self, number: u64) {
+        let Host { now, database, disk, .. } = &mut self.host;
+        match database.finish_job(*now, number) {
+            Ok((mut group_keys, write_duration)) => {
+                disk.record_transaction(write_duration);
+                disk.transaction_start = database.get_write_start();
+                self.dirty_keys.append(&mut group_keys);
+            }
+            Err(error) => self.handle_storage_error(&error),
+        }
     }
 
     fn finish_disk_job(&mut self, duration: Duration) {
@@ -203,14 +240,7 @@ impl IndexService {
             {
                 self.is_handing_over = false;
                 return Some(IndexOutput::HandoverComplete);
-            } else if self.host.database.is_compaction_due
-                && !self.groups.values().any(Group::is_leader)
-            {
-                // A leader must not block for this long, and it may have snapshots open.
-                if let Err(error) = self.host.database.compact() {
-                    self.handle_storage_error(&error);
-                }
-            } else if let Err(error) = self.start_disk_job() {
+            } else if let Err(error) = self.start_jobs() {
                 self.handle_storage_error(&error);
             } else if self.host.outputs.is_empty() {
                 return self.poll_status().map(IndexOutput::Status);
@@ -259,7 +289,10 @@ impl IndexService {
             self.host.outputs.push_back(IndexOutput::DatabaseMissing);
             return Ok(());
         }
-        let transaction = self.host.database.begin_read()?;
+        let database = &self.host.database;
+        let transaction = database.open()?;
+        database.reservations.replace(read_reservations(&transaction)?);
+        database.has_discarded_table.set(find_discarded_table(&transaction)?.is_some());
         let stores = Store::load_all(&transaction)?;
         let root = stores.iter().find(|store| store.is_root() && is_small_group(store));
         self.host.history.loaded_volume_ids =
@@ -473,7 +506,7 @@ impl IndexService {
         self.deadlines.clear();
         self.host.loopback.clear();
         self.host.database.close();
-        self.host.disk = Default::default();
+        (self.host.disk, self.table_deletion) = Default::default();
     }
 
     /// Ends every incarnation, and returns the delay after which the database is opened again.

@@ -1,9 +1,10 @@
-//! Streams the state machine from the leader to a member whose log is too far behind.
+//! Streams a Raft snapshot from the leader to a member whose log is too far behind.
 //!
 //! The sender reads pages from one read transaction and keeps a window of them in flight. The
 //! receiver imports them into its spare slot, so its old state stays intact until the last page.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use heronfs_namespace::Namespace;
@@ -14,8 +15,9 @@ use rand::RngExt;
 use redb::ReadTransaction;
 
 use crate::context::{Context, Sender};
-use crate::database::{StorageResult, SyncNumber};
+use crate::database::{Pending, StorageResult, SyncNumber};
 use crate::node::{Node, build_snapshot};
+use crate::store::StateSummary;
 
 /// The approximate size of a page, unless the window is smaller.
 const PAGE_BYTES: usize = 128 << 10;
@@ -48,7 +50,10 @@ pub(crate) struct SnapshotSender {
     term: u64,
     transfer_id: u64,
     namespace: Namespace,
-    transaction: ReadTransaction,
+    /// The transaction at the position of `metadata`, and the same until it has begun.
+    transaction: Option<Arc<ReadTransaction>>,
+    pending_transaction: Pending<Arc<ReadTransaction>>,
+    next_page: Option<Pending<heronfs_namespace::SnapshotPage>>,
     pub(crate) metadata: SnapshotMetadata,
     /// The start of the next page, or `None` after the last.
     cursor: Option<Vec<u8>>,
@@ -69,16 +74,20 @@ impl SnapshotSender {
         node: &Node,
         member_id: MemberId,
         contact: Contact,
-    ) -> StorageResult<Self> {
+    ) -> Self {
         let record = node.store().record();
         let configuration = record.configuration.clone().expect("a leader has a log");
-        Ok(Self {
+        let (database, key) = (&context.host.database, node.store().get_key());
+        let pending_transaction = database.read_after_writes(key, |it| Ok(Arc::new(it)));
+        Self {
             member_id,
             contact,
             term: node.raft.term,
             transfer_id: context.host.random.random(),
             namespace: node.store().get_namespace(),
-            transaction: context.host.database.begin_read()?,
+            transaction: None,
+            pending_transaction,
+            next_page: None,
             metadata: SnapshotMetadata { position: record.applied, configuration },
             cursor: Some(Vec::new()),
             next_sequence: 0,
@@ -88,7 +97,7 @@ impl SnapshotSender {
             retransmit_interval: MIN_RETRANSMIT_INTERVAL,
             last_progress: context.now,
             next_retransmit: context.now + MIN_RETRANSMIT_INTERVAL,
-        })
+        }
     }
 
     pub(crate) fn handle_ack(&mut self, now: BootTime, transfer_id: u64, next_sequence: u64) {
@@ -115,9 +124,9 @@ impl SnapshotSender {
     }
 
     /// Fills the window.
-    pub(crate) fn send_pages(&mut self, context: &mut Context) -> StorageResult<TransferStatus> {
+    pub(crate) fn send_pages(&mut self, context: &mut Context) -> TransferStatus {
         if self.is_abandoned || context.is_due(self.last_progress + PROGRESS_TIMEOUT) {
-            return Ok(TransferStatus::Failed);
+            return TransferStatus::Failed;
         }
         let next_interval = (2 * self.retransmit_interval).min(MAX_RETRANSMIT_INTERVAL);
         if context.poll_interval(&mut self.next_retransmit, next_interval) {
@@ -126,11 +135,7 @@ impl SnapshotSender {
                 context.send(self.contact, MessageBody::SnapshotPage(page.clone()));
             }
         }
-        while self.count_unacknowledged_bytes() < self.window_bytes
-            && let Some(cursor) = &self.cursor
-        {
-            let page_bytes = self.window_bytes.min(PAGE_BYTES);
-            let exported = self.namespace.export_page(&self.transaction, cursor, page_bytes)?;
+        if let Some(exported) = self.next_page.as_ref().and_then(Pending::take_value) {
             let page = SnapshotPage {
                 member_id: self.member_id,
                 term: self.term,
@@ -142,9 +147,21 @@ impl SnapshotSender {
             (self.cursor, self.next_sequence) = (exported.next, self.next_sequence + 1);
             context.send(self.contact, MessageBody::SnapshotPage(page.clone()));
             self.unacknowledged.push_back((page, context.now));
+            self.next_page = None;
         }
-        let is_complete = self.unacknowledged.is_empty();
-        Ok(if is_complete { TransferStatus::Complete } else { TransferStatus::Running })
+        self.transaction = self.transaction.take().or(self.pending_transaction.take_value());
+        if self.next_page.is_none()
+            && self.count_unacknowledged_bytes() < self.window_bytes
+            && let Some((transaction, cursor)) = self.transaction.clone().zip(self.cursor.clone())
+        {
+            let (namespace, page_bytes) =
+                (self.namespace.clone(), self.window_bytes.min(PAGE_BYTES));
+            let export = move |_| namespace.export_page(&transaction, &cursor, page_bytes);
+            let key = context.group_id.ring_key();
+            self.next_page = Some(context.host.database.read(Some(key), export));
+        }
+        let is_complete = self.unacknowledged.is_empty() && self.cursor.is_none();
+        if is_complete { TransferStatus::Complete } else { TransferStatus::Running }
     }
 }
 
@@ -163,6 +180,8 @@ pub(crate) struct SnapshotReceiver {
     page_syncs: VecDeque<SyncNumber>,
     /// The latest acknowledgement, until it is sent.
     unsent_ack: Option<(Contact, MessageBody)>,
+    /// Present from the last page until it is imported: the term of its sender, and the result.
+    last_page: Option<(u64, SnapshotMetadata, Pending<StateSummary>)>,
 }
 
 impl SnapshotReceiver {
@@ -181,16 +200,17 @@ impl SnapshotReceiver {
             next_sequence += 1;
             let namespace = node.store().get_spare_namespace();
             self.page_syncs.push_back(context.host.database.request_sync());
-            context.host.database.write(|transaction| {
-                if sequence == 0 {
-                    namespace.delete(transaction)?;
-                }
-                namespace.import_page(transaction, &page.data)
-            })?;
-            self.import = Some(Import { transfer_id, next_sequence, last_progress: context.now });
-            if let Some(metadata) = page.metadata {
-                install_snapshot(context, node, sender.member_id, metadata)?;
+            let (database, store) = (&context.host.database, node.store());
+            if sequence == 0 {
+                store.clear_spare_slot(database)?;
             }
+            database.write(move |transaction| namespace.import_page(transaction, &page.data))?;
+            self.import = Some(Import { transfer_id, next_sequence, last_progress: context.now });
+            self.last_page = page.metadata.map(|metadata| {
+                let index = metadata.position.index;
+                let summary = store.request_summary(database, store.get_spare_namespace(), index);
+                (page.term, metadata, summary)
+            });
         }
         self.unsent_ack =
             Some((sender.contact, MessageBody::SnapshotAck { transfer_id, next_sequence }));
@@ -201,12 +221,19 @@ impl SnapshotReceiver {
     pub(crate) fn acknowledge_pages(
         &mut self,
         context: &mut Context,
-        node: &Node,
+        node: &mut Node,
     ) -> StorageResult {
+        if let Some(summary) = self.last_page.as_ref().and_then(|page| page.2.take_value())
+            && let Some((term, metadata, _)) = self.last_page.take()
+            && term == node.raft.term
+        {
+            install_snapshot(context, node, metadata, summary)?;
+        }
         while self.page_syncs.pop_front_if(|sync_number| context.is_synced(*sync_number)).is_some()
         {
         }
         if self.page_syncs.len() <= MAX_UNSYNCED_PAGE_COUNT
+            && self.last_page.is_none()
             && let Some((leader, ack)) = self.unsent_ack.take()
         {
             context.send(leader, ack);
@@ -216,8 +243,8 @@ impl SnapshotReceiver {
             .take_if(|import| context.is_due(import.last_progress + PROGRESS_TIMEOUT))
             .is_some()
         {
-            let namespace = node.store().get_spare_namespace();
-            context.host.database.write(|transaction| namespace.delete(transaction))?;
+            self.last_page = None;
+            node.store().clear_spare_slot(&context.host.database)?;
         }
         Ok(())
     }
@@ -227,15 +254,18 @@ impl SnapshotReceiver {
 fn install_snapshot(
     context: &mut Context,
     node: &mut Node,
-    leader_id: MemberId,
     metadata: SnapshotMetadata,
+    summary: StateSummary,
 ) -> StorageResult {
+    if node.raft.leader_id == raft::INVALID_ID {
+        return Ok(());
+    }
     let candidates = [&node.configuration, &metadata.configuration];
     let configuration = candidates.into_iter().max_by_key(|candidate| candidate.position);
     let configuration = configuration.expect("there are two candidates").clone();
     let mut message = Message {
         msg_type: MessageType::MsgSnapshot,
-        from: leader_id.0,
+        from: node.raft.leader_id,
         to: context.member_id.0,
         term: node.raft.term,
         ..Message::default()
@@ -244,7 +274,7 @@ fn install_snapshot(
     node.step(message);
     if node.raft.snap().is_some() {
         let index = metadata.position.index;
-        node.store_mut().install_snapshot(&context.host.database, metadata)?;
+        node.store_mut().install_snapshot(&context.host.database, metadata, summary)?;
         node.configuration = configuration;
         node.raft.raft_log.stable_snap(index);
         node.raft.on_persist_snap(index);

@@ -1,13 +1,14 @@
 //! The durable state of one group on one peer: its record, its log and its state machine.
 //!
-//! A method that fails leaves the value inconsistent with the disk. The service then drops every
-//! group and loads it again as a new incarnation.
+//! A method changes the value at once, and queues the same change of the database. If that fails, the
+//! service drops every group and loads it again as a new incarnation.
 
+mod applied_state;
 mod durability;
 mod log;
 pub(crate) mod tables;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use heronfs_namespace::{Command, Genesis, Namespace, StorageError};
 use heronfs_proto::codec::decode;
@@ -15,15 +16,17 @@ use heronfs_proto::consensus::{
     Configuration, Generation, LogEntry, LogPosition, MemberId, MemberState, SnapshotMetadata,
     TARGET_VOTER_COUNT,
 };
-use heronfs_proto::index::{DeletedVolume, IndexResponse, MAX_PAGE_LENGTH, Query, Reply};
-use heronfs_proto::{GrantRemoval, Identity, PeerId, RingKey, Role, VolumeId};
+use heronfs_proto::index::{DeletedVolume, MAX_PAGE_LENGTH, Query, Reply};
+use heronfs_proto::{Identity, PeerId, RingKey, Role, VolumeId};
 use redb::{ReadTransaction, WriteTransaction};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::applied_state::{Applied, PendingRead, StateSummary};
+use self::applied_state::{apply_commands, read_state};
 use self::durability::Durability;
 use self::log::{IDLE_RETAINED_BYTES, Log, RETAINED_BYTES};
 use crate::IndexStorage;
-use crate::database::{Database, StorageResult, SyncNumber, read_without_writes};
+use crate::database::{Database, Pending, StorageResult, SyncNumber, read_without_writes};
 
 /// Everything durable about a group except its log entries and its state machine.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -41,11 +44,10 @@ pub(crate) struct GroupRecord {
     slot: u64,
 }
 
-/// The result of applying one entry.
-pub(crate) enum Applied {
-    Command { index: u64, response: IndexResponse },
-    Configuration(Configuration),
-    GrantRemoval(GrantRemoval),
+impl GroupRecord {
+    fn get_namespace(&self) -> Namespace {
+        Namespace::new(self.group_id.ring_key(), self.slot)
+    }
 }
 
 /// The durable state of one group.
@@ -53,6 +55,11 @@ pub(crate) enum Applied {
 pub(crate) struct Store {
     record: GroupRecord,
     log: Log,
+    /// The state machine that reads see. It is behind `record` while its writes are queued.
+    summary: StateSummary,
+    /// The summaries after those writes, the oldest first.
+    pending_summaries: VecDeque<Pending<StateSummary>>,
+    pending_results: VecDeque<Pending<Vec<Applied>>>,
     /// The last configuration in the log, committed or not.
     last_configuration: Option<Configuration>,
     /// The epochs that the log has started or superseded, committed or not. The current one is last.
@@ -79,6 +86,9 @@ impl Store {
         Self {
             record,
             log: Log::default(),
+            summary: StateSummary::default(),
+            pending_summaries: VecDeque::new(),
+            pending_results: VecDeque::new(),
             last_configuration: None,
             epochs: Vec::new(),
             is_stored: false,
@@ -106,7 +116,11 @@ impl Store {
             let empty = Self::new(record.group_id);
             let mut store = Self { record, log, is_stored: true, durability, ..empty };
             store.update_last_configuration()?;
-            store.update_epochs(transaction)?;
+            if store.has_log() {
+                let (namespace, index) = (store.get_namespace(), store.record.applied.index);
+                store.summary = StateSummary::read(transaction, &namespace, index)?;
+            }
+            store.update_epochs()?;
             let unapplied =
                 store.list_unapplied_configurations().collect::<StorageResult<Vec<_>>>()?;
             let configurations = unapplied.iter().chain(&store.record.configuration);
@@ -125,6 +139,10 @@ impl Store {
 
     pub(crate) fn log(&self) -> &Log {
         &self.log
+    }
+
+    pub(crate) fn summary(&self) -> &StateSummary {
+        &self.summary
     }
 
     pub(crate) fn epochs(&self) -> &[u64] {
@@ -191,7 +209,16 @@ impl Store {
     }
 
     pub(crate) fn get_namespace(&self) -> Namespace {
-        Namespace::new(self.get_key(), self.record.slot)
+        self.record.get_namespace()
+    }
+
+    /// Calls `read` in a job, on the state machine of [`Self::summary`] or a later one.
+    pub(crate) fn read_state<T: Send + 'static>(
+        &self,
+        database: &Database,
+        read: impl FnOnce(&ReadTransaction, &Namespace) -> StorageResult<T> + Send + 'static,
+    ) -> PendingRead<T> {
+        read_state(database, self.record.group_id, self.summary.index.max(1), read)
     }
 
     /// Returns the state that a snapshot is imported into.
@@ -199,7 +226,7 @@ impl Store {
         Namespace::new(self.get_key(), 1 - self.record.slot)
     }
 
-    fn get_key(&self) -> RingKey {
+    pub(crate) fn get_key(&self) -> RingKey {
         self.record.group_id.ring_key()
     }
 
@@ -217,13 +244,13 @@ impl Store {
         Ok(())
     }
 
-    fn update_epochs(&mut self, transaction: &ReadTransaction) -> StorageResult {
-        if !self.has_log() {
+    fn update_epochs(&mut self) -> StorageResult {
+        self.epochs.clone_from(&self.summary.epochs);
+        if self.summary.index == 0 {
             return Ok(());
         }
-        self.epochs = self.get_namespace().list_epochs(transaction)?;
         // A forced recovery starts its epoch directly before its configuration.
-        for index in self.record.applied.index + 1..self.log.get_last_position().index {
+        for index in self.summary.index + 1..self.log.get_last_position().index {
             if let Some((entry, next)) =
                 self.log.get_entry(index).zip(self.log.get_entry(index + 1))
                 && next.is_configuration
@@ -257,9 +284,18 @@ impl Store {
         })
     }
 
-    fn write_record(&mut self, transaction: &WriteTransaction) -> StorageResult {
+    /// Queues `update` and the present record, for one transaction.
+    fn write_record(
+        &mut self,
+        database: &Database,
+        update: impl FnOnce(&WriteTransaction) -> StorageResult + Send + 'static,
+    ) -> StorageResult {
         self.is_stored = true;
-        tables::write_record(transaction, &self.record)
+        let record = self.record.clone();
+        database.write(move |transaction| {
+            update(transaction)?;
+            tables::write_record(transaction, &record)
+        })
     }
 
     fn request_sync(&mut self, database: &Database) -> SyncNumber {
@@ -279,7 +315,7 @@ impl Store {
         }
         self.record.promised = generation;
         self.durability.seal_sync = Some(self.request_sync(database));
-        database.write(|transaction| self.write_record(transaction))
+        self.write_record(database, |_| Ok(()))
     }
 
     /// Replaces the entries from `first_index` on, and compacts the log. Entries after
@@ -302,14 +338,14 @@ impl Store {
             }
             tables::write_entries(transaction, key, first_index, &entries)
         })?;
-        if self.log.compact(self.record.applied.index, required_index, RETAINED_BYTES) {
-            database.write(|transaction| self.write_compaction(transaction))?;
+        if self.log.compact(self.summary.index, required_index, RETAINED_BYTES) {
+            self.write_compaction(database)?;
         }
         self.durability.truncate_log(first_index - 1);
         self.request_sync(database);
         if is_truncation || has_configuration {
             self.update_last_configuration()?;
-            self.update_epochs(&database.begin_read()?)?;
+            self.update_epochs()?;
         }
         Ok(())
     }
@@ -320,99 +356,143 @@ impl Store {
         database: &Database,
         required_index: u64,
     ) -> StorageResult {
-        if !self.log.compact(self.record.applied.index, required_index, IDLE_RETAINED_BYTES) {
+        if !self.log.compact(self.summary.index, required_index, IDLE_RETAINED_BYTES) {
             return Ok(());
         }
         database.request_sync();
-        database.write(|transaction| self.write_compaction(transaction))
+        self.write_compaction(database)
     }
 
-    fn write_compaction(&mut self, transaction: &WriteTransaction) -> StorageResult {
+    fn write_compaction(&mut self, database: &Database) -> StorageResult {
         self.record.compacted = self.log.get_compacted_position();
-        tables::delete_entries(transaction, self.get_key(), 0..=self.record.compacted.index)?;
-        self.write_record(transaction)
+        let (key, indexes) = (self.get_key(), 0..=self.record.compacted.index);
+        self.write_record(database, move |it| tables::delete_entries(it, key, indexes))
     }
 
-    /// Applies the committed entries up to `last_index`. A restart can repeat this, so it needs no sync.
+    /// Returns whether a change of the state machine is queued.
+    pub(crate) fn is_applying(&self) -> bool {
+        !self.pending_summaries.is_empty()
+    }
+
+    /// Reads the summary of `namespace` after the queued writes, which end with the entry `index`.
+    pub(crate) fn request_summary(
+        &self,
+        database: &Database,
+        namespace: Namespace,
+        index: u64,
+    ) -> Pending<StateSummary> {
+        database.read_after_writes(self.get_key(), move |transaction| {
+            StateSummary::read(&transaction, &namespace, index)
+        })
+    }
+
+    /// Applies the committed entries up to `last_index`, and returns the configurations among them.
+    /// A restart can repeat this, so it needs no sync.
     pub(crate) fn apply(
         &mut self,
         database: &Database,
         last_index: u64,
-    ) -> StorageResult<Vec<Applied>> {
-        let namespace = self.get_namespace();
-        database.write(|transaction| {
-            let mut results = Vec::new();
-            for index in self.record.applied.index + 1..=last_index {
-                let entry = self.log.get_entry(index).expect("a committed entry is in the log");
-                if entry.is_configuration {
-                    let configuration: Configuration = decode(&entry.data)?;
-                    self.record.configuration = Some(configuration.clone());
-                    results.push(Applied::Configuration(configuration));
-                } else if !entry.data.is_empty() {
-                    let command = Command::decode(&entry.data)?;
-                    let (response, removals) =
-                        namespace.apply_and_list_grant_removals(transaction, &command)?;
-                    results.push(Applied::Command { index, response });
-                    results.extend(removals.into_iter().map(Applied::GrantRemoval));
-                }
-                self.record.applied = LogPosition { term: entry.term, index };
+    ) -> StorageResult<Vec<Configuration>> {
+        let first_index = self.record.applied.index + 1;
+        let (mut entries, mut configurations) = (Vec::new(), Vec::<Configuration>::new());
+        for index in first_index..=last_index {
+            let entry = self.log.get_entry(index).expect("a committed entry is in the log");
+            if entry.is_configuration {
+                configurations.push(decode(&entry.data)?);
+                self.record.configuration = configurations.last().cloned();
             }
-            self.write_record(transaction)?;
-            Ok(results)
-        })
+            self.record.applied = LogPosition { term: entry.term, index };
+            entries.push(entry.clone());
+        }
+        let record = self.record.clone();
+        self.pending_results.push_back(database.write_for(self.get_key(), move |transaction| {
+            tables::write_record(transaction, &record)?;
+            apply_commands(transaction, &record.get_namespace(), first_index, &entries)
+        })?);
+        let summary = self.request_summary(database, self.get_namespace(), last_index);
+        self.pending_summaries.push_back(summary);
+        Ok(configurations)
+    }
+
+    /// Accounts for the finished changes of the state machine, and returns the commands' results.
+    pub(crate) fn poll_applied(&mut self) -> StorageResult<Vec<Applied>> {
+        while let Some(summary) = self.pending_summaries.front().and_then(Pending::take_value) {
+            self.pending_summaries.pop_front();
+            if std::mem::replace(&mut self.summary, summary).index == 0 {
+                self.update_epochs()?;
+            }
+        }
+        let mut results = Vec::new();
+        while let Some(values) = self.pending_results.front().and_then(Pending::take_value) {
+            self.pending_results.pop_front();
+            results.extend(values);
+        }
+        Ok(results)
     }
 
     /// Deletes the log and the state machine in use, and makes the spare slot current.
     fn reset(
         &mut self,
         database: &Database,
-        transaction: &WriteTransaction,
         position: LogPosition,
         configuration: Option<Configuration>,
     ) -> StorageResult {
-        self.get_namespace().delete(transaction)?;
-        tables::delete_entries(transaction, self.get_key(), 0..=u64::MAX)?;
-        tables::take_reservation(transaction, self.record.group_id)?;
+        // Consecutive writes share a transaction.
+        database.discard_table(self.get_namespace().table_name())?;
+        let (group_id, key) = (self.record.group_id, self.get_key());
+        tables::update_reservations(database, |it| it.retain(|id| *id != group_id))?;
         self.record.slot = 1 - self.record.slot;
         (self.record.applied, self.record.compacted) = (position, position);
         self.record.configuration = configuration;
         (self.log, self.epochs) = (Log::new(position), Vec::new());
+        (self.summary, self.pending_summaries) = Default::default();
         self.durability.truncate_log(0);
         self.request_sync(database);
         self.update_last_configuration()?;
-        self.write_record(transaction)
+        self.write_record(database, move |it| tables::delete_entries(it, key, 0..=u64::MAX))
+    }
+
+    /// Deletes the content of the spare slot.
+    pub(crate) fn clear_spare_slot(&self, database: &Database) -> StorageResult {
+        database.discard_table(self.get_spare_namespace().table_name())
     }
 
     /// Creates the first state of the group if this peer has a reservation for it.
     pub(crate) fn write_genesis(
         &mut self,
         database: &Database,
-        genesis: &Genesis,
+        genesis: Genesis,
         predecessor: Option<DeletedVolume>,
         configuration: Configuration,
     ) -> StorageResult {
-        database.write(|transaction| {
-            if tables::take_reservation(transaction, self.record.group_id)? {
-                self.get_spare_namespace().initialize(transaction, genesis)?;
-                if let Some(predecessor) = predecessor {
-                    self.get_spare_namespace().continue_after(transaction, predecessor)?;
-                }
-                self.reset(database, transaction, configuration.position, Some(configuration))?;
-            }
-            Ok(())
-        })
+        if !database.reservations.borrow().contains(&self.record.group_id) {
+            return Ok(());
+        }
+        self.clear_spare_slot(database)?;
+        let (namespace, position) = (self.get_spare_namespace(), configuration.position);
+        database.write(move |transaction| {
+            namespace.initialize(transaction, &genesis)?;
+            predecessor.map_or(Ok(()), |it| namespace.continue_after(transaction, it))
+        })?;
+        self.reset(database, position, Some(configuration))?;
+        let summary = self.request_summary(database, self.get_namespace(), position.index);
+        self.pending_summaries.push_back(summary);
+        Ok(())
     }
 
-    /// Replaces the log and the state machine with the snapshot in the spare slot.
+    /// Replaces the log and the state machine with the Raft snapshot in the spare slot.
     pub(crate) fn install_snapshot(
         &mut self,
         database: &Database,
         metadata: SnapshotMetadata,
+        summary: StateSummary,
     ) -> StorageResult {
-        database.write(|transaction| {
-            self.reset(database, transaction, metadata.position, Some(metadata.configuration))
-        })?;
-        self.update_epochs(&database.begin_read()?)
+        self.reset(database, metadata.position, Some(metadata.configuration))?;
+        // Until the next summary, the database has the previous state for reads.
+        self.summary = StateSummary { index: 0, ..summary };
+        let summary = self.request_summary(database, self.get_namespace(), metadata.position.index);
+        self.pending_summaries.push_back(summary);
+        self.update_epochs()
     }
 
     /// Deletes everything but the seal, and keeps `removal` as a pointer to the successors.
@@ -421,17 +501,14 @@ impl Store {
         database: &Database,
         removal: Option<Configuration>,
     ) -> StorageResult {
-        database.write(|transaction| {
-            self.get_spare_namespace().delete(transaction)?;
-            self.reset(database, transaction, LogPosition::default(), removal)
-        })
+        self.clear_spare_slot(database)?;
+        self.reset(database, LogPosition::default(), removal)
     }
 
     /// Deletes the record of a group that has no log.
     pub(crate) fn delete_record(&self, database: &Database) -> StorageResult {
-        database.write(|transaction| {
-            self.get_spare_namespace().delete(transaction)?;
-            tables::delete_record(transaction, self.get_key())
-        })
+        self.clear_spare_slot(database)?;
+        let key = self.get_key();
+        database.write(move |transaction| tables::delete_record(transaction, key))
     }
 }

@@ -58,6 +58,13 @@ impl ChecksummedBackend {
         Ok(())
     }
 
+    /// See [`IndexFile::run_blocking`].
+    pub(crate) fn run_blocking<T>(&self, operation: impl FnOnce() -> T) -> T {
+        let (mut operation, mut value) = (Some(operation), None);
+        self.file.run_blocking(&mut || value = operation.take().map(|operation| operation()));
+        value.expect("`IndexFile::run_blocking` calls `operation` once")
+    }
+
     pub(crate) fn reserve_space(&self) -> io::Result<AcceptedWrites> {
         self.file.reserve_space()
     }
@@ -101,7 +108,7 @@ impl StorageBackend for ChecksummedBackend {
     }
 
     fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
-        let result = self.file.read(offset, out).map_err(io::Error::from);
+        let result = self.run_blocking(|| self.file.read(offset, out)).map_err(io::Error::from);
         result.map_err(|error| io::Error::new(error.kind(), ReadError(error)))?;
         let mut checksums = self.lock_checksums(offset as usize + out.len());
         for (page_number, checksum) in hash_pages(offset as usize, out) {

@@ -18,21 +18,31 @@ pub(super) fn open_private_file(path: &Path) -> io::Result<File> {
     OpenOptions::new().mode(0o600).read(true).write(true).create(true).truncate(false).open(path)
 }
 
+/// Implements [`IndexFile::run_blocking`].
+type BlockingHook = fn(&mut dyn FnMut());
+
 /// A database file. The caller holds the lock on the data directory.
 #[derive(Clone, Debug)]
 pub struct FileStorage {
     path: PathBuf,
+    run_blocking: BlockingHook,
 }
 
 impl FileStorage {
     /// Uses the file at `path`, which is created when the peer first joins a group.
     pub fn new(path: impl Into<PathBuf>) -> Self {
-        Self { path: path.into() }
+        Self { path: path.into(), run_blocking: |operation| operation() }
+    }
+
+    /// Makes [`IndexFile::run_blocking`] call `run_blocking`.
+    pub fn with_blocking_hook(self, run_blocking: BlockingHook) -> Self {
+        Self { run_blocking, ..self }
     }
 
     fn wrap_file(&self, file: File) -> Box<dyn IndexFile> {
         let reserve = Reserve::new(self.path.with_extension("reserve"));
-        Box::new(DatabaseFile { file, path: self.path.clone(), reserve })
+        let Self { path, run_blocking } = self.clone();
+        Box::new(DatabaseFile { file, path, reserve, run_blocking })
     }
 }
 
@@ -65,6 +75,7 @@ struct DatabaseFile {
     file: File,
     path: PathBuf,
     reserve: Reserve,
+    run_blocking: BlockingHook,
 }
 
 impl IndexFile for DatabaseFile {
@@ -75,6 +86,10 @@ impl IndexFile for DatabaseFile {
 
     fn reserve_space(&self) -> io::Result<AcceptedWrites> {
         self.reserve.resize_for(&self.file)
+    }
+
+    fn run_blocking(&self, operation: &mut dyn FnMut()) {
+        (self.run_blocking)(operation);
     }
 }
 

@@ -186,6 +186,10 @@ impl IndexFile for Handle {
     fn reserve_space(&self) -> io::Result<AcceptedWrites> {
         Ok(self.lock()?.accepted_writes)
     }
+
+    fn run_blocking(&self, operation: &mut dyn FnMut()) {
+        operation();
+    }
 }
 
 impl StorageBackend for Handle {

@@ -149,11 +149,15 @@ impl StorageBackend for WriteBehindBackend {
         ranges.try_for_each(|range| self.file.read(offset + range.start as u64, &mut out[range]))
     }
 
-    /// redb sets only lengths of whole pages.
     fn set_len(&self, length: u64) -> Result<(), BackendError> {
+        // redb does not promise it. A later extension would not zero the rest of a partial page.
+        assert!(
+            length.is_multiple_of(PAGE_BYTES as u64),
+            "length {length} is not a multiple of {PAGE_BYTES} bytes"
+        );
         let batch = &mut self.queue.lock().current;
         (batch.min_length, batch.length) = (batch.min_length.min(length), length);
-        batch.pages.split_off(&length.div_ceil(PAGE_BYTES as u64));
+        batch.pages.split_off(&(length / PAGE_BYTES as u64));
         Ok(())
     }
 
@@ -167,7 +171,7 @@ impl StorageBackend for WriteBehindBackend {
     fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
         if self.count_queued_pages() >= MAX_QUEUED_PAGE_COUNT {
             self.sync_data()?;
-            self.flush()?;
+            self.file.run_blocking(|| self.flush())?;
         }
         for (page_number, in_page, in_buffer) in split_into_pages(offset, data.len()) {
             let mut page = Box::new([0; PAGE_BYTES]);

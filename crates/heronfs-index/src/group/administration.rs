@@ -84,13 +84,10 @@ impl Group {
                 GroupResponse::Unavailable("the peer is retiring".to_owned())
             }
             GroupRequest::Reserve(volume_id) => {
-                context.host.database.write(|transaction| {
-                    update_reservations(transaction, |reservations| {
-                        reservations.retain(|reserved_id| *reserved_id != volume_id);
-                        reservations.push(volume_id);
-                        reservations
-                            .drain(..reservations.len().saturating_sub(MAX_RESERVATION_COUNT));
-                    })
+                update_reservations(&context.host.database, |reservations| {
+                    reservations.retain(|reserved_id| *reserved_id != volume_id);
+                    reservations.push(volume_id);
+                    reservations.drain(..reservations.len().saturating_sub(MAX_RESERVATION_COUNT));
                 })?;
                 let sync_number = context.host.database.request_sync();
                 let deadline = context.now + RESERVATION_TIMEOUT;
@@ -109,7 +106,7 @@ impl Group {
                     configuration: configuration.clone(),
                     leader: self.get_leader(context.now).map(|leader| leader.peer_id),
                     last_position: store.log().get_last_position(),
-                    applied_index: store.record().applied.index,
+                    applied_index: store.summary().index,
                 }),
                 None => GroupResponse::NotMember,
             },
@@ -187,7 +184,7 @@ impl Group {
             let configuration = Configuration { position, voters, ..Configuration::default() };
             self.idle_store.write_genesis(
                 &context.host.database,
-                &genesis,
+                genesis,
                 predecessor,
                 configuration,
             )?;
@@ -196,7 +193,7 @@ impl Group {
             return Ok(Some(GroupResponse::NotMember));
         }
         let request = IndexRequest::from_query(Query::GetSequence);
-        self.requests.insert(context.host, Caller::Founder(token), identity, request, false);
+        self.requests.insert(context.host, Caller::Founder(token), identity, request, None);
         Ok(None)
     }
 }

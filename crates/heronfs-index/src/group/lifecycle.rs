@@ -234,8 +234,7 @@ impl Group {
             superseded_epochs.extend(self.idle_store.epochs());
             let operation = Operation::StartEpoch { epoch, superseded_epochs };
             // The clock of one peer may be wrong, so the command repeats an earlier time.
-            let transaction = context.host.database.begin_read()?;
-            let time = self.idle_store.get_namespace().get_time(&transaction)?;
+            let time = self.idle_store.summary().time;
             let rules = context.host.feature_level.into();
             let data = Command { time, elapsed: None, rules, operation }.encode().into();
             entries.push(LogEntry { term, is_configuration: false, data });

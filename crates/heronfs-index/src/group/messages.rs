@@ -13,7 +13,7 @@ use crate::leader::{Leader, Origin};
 use crate::recovery::conflicts::has_conflict;
 
 impl Group {
-    fn get_leader_mut(&mut self) -> Option<&mut Leader> {
+    pub(super) fn get_leader_mut(&mut self) -> Option<&mut Leader> {
         self.instance.as_mut()?.leader.as_deref_mut()
     }
 

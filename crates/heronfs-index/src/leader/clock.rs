@@ -12,7 +12,6 @@ use heronfs_proto::{BootTime, FeatureLevel, Identity};
 
 use super::followers::{Followers, HEARTBEAT_INTERVAL, is_write_quorum};
 use crate::context::Context;
-use crate::database::StorageResult;
 use crate::node::Node;
 
 /// While the time is ahead of the median, it loses one part in this many.
@@ -94,7 +93,12 @@ impl Clock {
 
     /// Returns whether the state lacks a step that the log has.
     pub(super) fn has_unapplied_skip(&self, node: &Node) -> bool {
-        node.get_applied_index() < self.skip_index
+        node.store().summary().index < self.skip_index
+    }
+
+    /// Returns whether the time has skipped ahead since it was `time`.
+    pub(super) fn has_skipped_since(&self, time: UnixTime) -> bool {
+        self.time.is_some_and(|current| current.measure_since(time) > TOLERATED_SKIP)
     }
 
     /// Returns whether a live owner may not have renewed its name reservation since a skip.
@@ -103,23 +107,12 @@ impl Clock {
     }
 
     /// Call it in each pass, before any command is built.
-    pub(super) fn update(
-        &mut self,
-        context: &mut Context,
-        node: &Node,
-        followers: &mut Followers,
-    ) -> StorageResult {
+    pub(super) fn update(&mut self, context: &mut Context, node: &Node, followers: &mut Followers) {
         // Until then the state may lack the last command.
-        if !node.raft.apply_to_current_term() {
-            return Ok(());
+        if !node.has_applied_current_term() {
+            return;
         }
-        let previous = match self.time {
-            Some(time) => time,
-            None => {
-                let transaction = context.host.database.begin_read()?;
-                get_next_instant(node.store().get_namespace().get_time(&transaction)?)
-            }
-        };
+        let previous = self.time.unwrap_or_else(|| get_next_instant(node.store().summary().time));
         let (now, interval) = (context.now, context.now - self.updated_at);
         let earliest = previous.add_duration(interval - interval / SLEW_DIVISOR);
         let is_heard = |id| followers.is_heard_within(now, id, Duration::MAX);
@@ -163,7 +156,6 @@ impl Clock {
         }
         self.skipped = self.skipped.min(MAX_SKIP);
         (self.time, self.updated_at, self.is_running) = (Some(time), now, is_running);
-        Ok(())
     }
 
     /// Builds the command for `request`, or else for maintenance, at the cluster's feature level.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use heronfs_namespace::validate_request;
 use heronfs_proto::consensus::{MIN_VOTER_COUNT, MessageBody};
-use heronfs_proto::index::{IndexError, IndexRequest, IndexResponse};
+use heronfs_proto::index::{IndexError, IndexRequest, IndexResponse, UnixTime};
 use heronfs_proto::{BootTime, FeatureLevel, Identity};
 
 use super::clock::Clock;
@@ -14,8 +14,8 @@ use super::disk_space::{describe_shortage, get_accepted_writes};
 use super::followers::{Followers, has_enough_peers, is_write_quorum};
 use super::three_voters::find_blocking_voter;
 use crate::context::{Context, Sender};
-use crate::database::StorageResult;
 use crate::node::Node;
+use crate::store::PendingRead;
 
 /// A write is refused if too few voters answer a heartbeat within this time.
 const ADMISSION_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -66,6 +66,66 @@ struct QueuedRequest {
     request: IndexRequest,
     queued_at: BootTime,
     barrier: Option<Barrier>,
+    /// The job that answers a query.
+    response: Option<PendingRead<IndexResponse>>,
+    /// The job that finds out whether a write takes an expired reservation, at the given time.
+    reservation_check: Option<(UnixTime, PendingRead<bool>)>,
+}
+
+/// What the leader can do with a request now.
+#[expect(clippy::large_enum_variant, reason = "it is only returned")]
+enum Admission {
+    /// It needs a heartbeat round, or capacity.
+    AwaitRound,
+    AwaitJob,
+    Propose,
+    /// Send the response once the entry with this index is on enough peers.
+    Reply(u64, IndexResponse),
+    Refuse(&'static str),
+}
+
+impl QueuedRequest {
+    fn poll_query(&mut self, context: &Context, node: &Node) -> Admission {
+        let IndexRequest::Query { query, .. } = &self.request else {
+            unreachable!("`request` is a query")
+        };
+        let response = self.response.get_or_insert_with(|| {
+            let (identity, query) = (self.identity.clone(), query.clone());
+            node.store().read_state(&context.host.database, move |transaction, namespace| {
+                namespace.query(transaction, &identity, &query)
+            })
+        });
+        match response.take_value().flatten() {
+            Some((index, response)) => Admission::Reply(index, response),
+            None => Admission::AwaitJob,
+        }
+    }
+
+    /// Decides on a write while an owner may not have renewed its reservation.
+    fn poll_reservation_check(
+        &mut self,
+        context: &Context,
+        node: &Node,
+        clock: &Clock,
+    ) -> Admission {
+        self.reservation_check.take_if(|(time, _)| clock.has_skipped_since(*time));
+        let (_, check) = self.reservation_check.get_or_insert_with(|| {
+            let request = (self.identity.clone(), self.request.clone());
+            let command = clock.build_command(context, Some(request));
+            let (time, has_unapplied_skip) = (command.time, clock.has_unapplied_skip(node));
+            let check = node.store().read_state(&context.host.database, move |it, namespace| {
+                namespace.takes_expired_reservation(it, &command, has_unapplied_skip)
+            });
+            (time, check)
+        });
+        match check.take_value().flatten() {
+            Some((_, true)) => Admission::Refuse(
+                "the name is reserved, and its owner has had no time to renew that",
+            ),
+            Some((_, false)) => Admission::Propose,
+            None => Admission::AwaitJob,
+        }
+    }
 }
 
 #[derive(Debug)]
@@ -122,6 +182,8 @@ impl Proposals {
             request,
             queued_at,
             barrier: None,
+            response: None,
+            reservation_check: None,
         });
     }
 
@@ -132,7 +194,9 @@ impl Proposals {
 
     /// Records the result of applying the entry at `index`.
     pub(crate) fn record_response(&mut self, now: BootTime, index: u64, response: IndexResponse) {
-        if let Some(reply) = self.replies.get_mut(&index).and_then(|replies| replies.first_mut()) {
+        if let Some(reply) = self.replies.get_mut(&index).and_then(|replies| replies.first_mut())
+            && reply.response.is_none()
+        {
             reply.send_time =
                 self.directory_leases.record_response(now, &reply.name_changes, &response);
             reply.response = Some(response);
@@ -152,12 +216,14 @@ impl Proposals {
         node: &mut Node,
         followers: &mut Followers,
         clock: &mut Clock,
-    ) -> StorageResult {
+    ) {
         self.announce_commit(context, node);
         // Until then the commit index may lack entries of earlier terms.
         if node.raft.apply_to_current_term() {
             self.answer_reads(context, node, followers);
-            self.admit_requests(context, node, followers, clock)?;
+        }
+        if node.has_applied_current_term() {
+            self.admit_requests(context, node, followers, clock);
         }
         let timeout = ADMISSION_TIMEOUT + 2 * followers.delay;
         while let Some(queued) =
@@ -167,7 +233,6 @@ impl Proposals {
             queued.origin.reply(context, IndexError::Refused(reason).into());
         }
         self.send_replies(context, node);
-        Ok(())
     }
 
     /// Broadcasts the commit index: at once if a follower needs it for a read. Otherwise the next
@@ -212,14 +277,12 @@ impl Proposals {
         node: &mut Node,
         followers: &mut Followers,
         clock: &mut Clock,
-    ) -> StorageResult {
+    ) {
         if self.queued.is_empty() || node.raft.lead_transferee.is_some() {
-            return Ok(());
+            return;
         }
-        let (now, namespace) = (context.now, node.store().get_namespace());
-        let transaction = context.host.database.begin_read()?;
-        let (applied_index, last_index) =
-            (node.get_applied_index(), node.raft.raft_log.last_index());
+        let (now, applied_index, last_index) =
+            (context.now, node.store().summary().index, node.raft.raft_log.last_index());
         let max_age = RECENT_RESPONSE_AGE + 2 * followers.delay;
         let is_recently_confirmed = node.configuration.voters.len()
             >= MIN_VOTER_COUNT_WITHOUT_ROUND
@@ -240,45 +303,45 @@ impl Proposals {
                 && !clock.awaits_readings()
                 && node.raft.raft_log.last_index() - applied_index < MAX_UNAPPLIED_COUNT;
             // A refusal or the result of a query is a read, so it needs a round of its own.
-            let (index, response) = match &queued.request {
-                IndexRequest::Query { query, .. } if is_confirmed => (
-                    Some(applied_index),
-                    Some(namespace.query(&transaction, &queued.identity, query)?),
-                ),
-                IndexRequest::Query { .. } => (None, None),
+            let admission = match &queued.request {
+                IndexRequest::Query { .. } if is_confirmed => queued.poll_query(context, node),
+                IndexRequest::Query { .. } => Admission::AwaitRound,
                 request if has_capacity && (is_confirmed || is_recently_confirmed) => {
                     match validate_request(request) {
-                        Err(error) => (is_confirmed.then_some(applied_index), Some(error.into())),
-                        Ok(()) => (Some(node.raft.raft_log.last_index() + 1), None),
+                        Err(error) if is_confirmed => Admission::Reply(applied_index, error.into()),
+                        Err(_) => Admission::AwaitRound,
+                        Ok(()) if clock.awaits_renewals() => {
+                            queued.poll_reservation_check(context, node, clock)
+                        }
+                        Ok(()) => Admission::Propose,
                     }
                 }
-                _ => (None, None),
+                _ => Admission::AwaitRound,
             };
-            let Some(index) = index else {
-                let barrier =
-                    queued.barrier.get_or_insert_with(|| Barrier::new(now, node, followers));
-                followers.retry_round(context, barrier.round);
-                self.queued.push_back(queued);
-                continue;
-            };
-            let QueuedRequest { origin, identity, request, .. } = queued;
-            let name_changes = list_name_changes(&request);
-            if response.is_none() {
-                let command = clock.build_command(context, Some((identity, request)));
-                if clock.awaits_renewals()
-                    && namespace.takes_expired_reservation(
-                        &transaction,
-                        &command,
-                        clock.has_unapplied_skip(node),
-                    )?
-                {
-                    let reason =
-                        "the name is reserved, and its owner has had no time to renew that";
+            let (origin, name_changes) = (queued.origin, list_name_changes(&queued.request));
+            let (index, response) = match admission {
+                Admission::AwaitRound => {
+                    let barrier =
+                        queued.barrier.get_or_insert_with(|| Barrier::new(now, node, followers));
+                    followers.retry_round(context, barrier.round);
+                    self.queued.push_back(queued);
+                    continue;
+                }
+                Admission::AwaitJob => {
+                    self.queued.push_back(queued);
+                    continue;
+                }
+                Admission::Refuse(reason) => {
                     origin.reply(context, IndexError::Refused(reason.to_owned()).into());
                     continue;
                 }
-                clock.propose_command(node, &command);
-            }
+                Admission::Reply(index, response) => (index, Some(response)),
+                Admission::Propose => {
+                    let request = (queued.identity, queued.request);
+                    let command = clock.build_command(context, Some(request));
+                    (clock.propose_command(node, &command), None)
+                }
+            };
             let reply = PendingReply {
                 origin,
                 deadline: now + DURABILITY_TIMEOUT,
@@ -291,13 +354,12 @@ impl Proposals {
         if node.raft.raft_log.last_index() > last_index {
             self.broadcast_log(node);
         }
-        Ok(())
     }
 
     /// Answers the applied requests whose entries are on enough peers.
     fn send_replies(&mut self, context: &mut Context, node: &Node) {
         while let Some(entry) = self.replies.first_entry()
-            && *entry.key() <= node.get_applied_index()
+            && *entry.key() <= node.store().summary().index
         {
             if !context.is_due(entry.get()[0].send_time) {
                 return;

@@ -12,7 +12,7 @@ use redb::{
 };
 
 use super::GroupRecord;
-use crate::database::{StorageResult, convert_error};
+use crate::database::{Database, StorageResult, convert_error};
 
 type Table<K> = TableDefinition<'static, K, &'static [u8]>;
 
@@ -38,6 +38,15 @@ pub(super) fn read_records(transaction: &ReadTransaction) -> StorageResult<Vec<G
     let Some(table) = open_if_exists(transaction, GROUPS)? else { return Ok(Vec::new()) };
     let rows = table.iter().map_err(convert_error)?;
     rows.map(|row| Ok(decode_record(row.map_err(convert_error)?.1.value())?)).collect()
+}
+
+pub(super) fn read_record(
+    transaction: &ReadTransaction,
+    key: RingKey,
+) -> StorageResult<Option<GroupRecord>> {
+    let Some(table) = open_if_exists(transaction, GROUPS)? else { return Ok(None) };
+    let row = table.get(key.0).map_err(convert_error)?;
+    Ok(row.map(|value| decode_record(value.value())).transpose()?)
 }
 
 pub(super) fn write_record(transaction: &WriteTransaction, record: &GroupRecord) -> StorageResult {
@@ -93,25 +102,21 @@ pub(super) fn delete_entries(
     table.retain_in(range, |_, _| false).map_err(convert_error)
 }
 
-/// Replaces the list of reservations with the result of `update`.
-pub(crate) fn update_reservations<T>(
-    transaction: &WriteTransaction,
-    update: impl FnOnce(&mut Vec<VolumeId>) -> T,
-) -> StorageResult<T> {
-    let mut table = transaction.open_table(RESERVATIONS).map_err(convert_error)?;
+pub(crate) fn read_reservations(transaction: &ReadTransaction) -> StorageResult<Vec<VolumeId>> {
+    let Some(table) = open_if_exists(transaction, RESERVATIONS)? else { return Ok(Vec::new()) };
     let record = table.get(0).map_err(convert_error)?.map(|value| decode_record(value.value()));
-    let mut reservations = record.transpose()?.unwrap_or_default();
-    let value = update(&mut reservations);
-    table.insert(0, &*encode_record(&reservations)).map_err(convert_error)?;
-    Ok(value)
+    Ok(record.transpose()?.unwrap_or_default())
 }
 
-/// Removes the reservation of `group_id`, and returns whether it existed.
-pub(super) fn take_reservation(
-    transaction: &WriteTransaction,
-    group_id: VolumeId,
-) -> StorageResult<bool> {
-    update_reservations(transaction, |reservations| {
-        reservations.extract_if(.., |reserved_id| *reserved_id == group_id).count() > 0
+/// Replaces the list of reservations with the result of `update`.
+pub(crate) fn update_reservations(
+    database: &Database,
+    update: impl FnOnce(&mut Vec<VolumeId>),
+) -> StorageResult {
+    update(&mut database.reservations.borrow_mut());
+    let record = encode_record(&*database.reservations.borrow());
+    database.write(move |transaction| {
+        let mut table = transaction.open_table(RESERVATIONS).map_err(convert_error)?;
+        table.insert(0, &*record).map(drop).map_err(convert_error)
     })
 }

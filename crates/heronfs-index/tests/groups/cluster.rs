@@ -53,6 +53,10 @@ pub struct Peer {
     pub status: IndexStatus,
     /// The range of the durations of its disk jobs.
     pub disk_latency: (Duration, Duration),
+    /// The duration of each read of a database job.
+    pub read_latency: Duration,
+    /// The number of reads from its disk outside jobs, which every group waits for.
+    pub blocking_read_count: u64,
     /// The job that takes effect when its `DiskJobFinished` is delivered.
     disk_job: Option<DiskJob>,
     service: Option<IndexService>,
@@ -146,6 +150,8 @@ impl Cluster {
             index_condition: None,
             status: IndexStatus::default(),
             disk_latency: Default::default(),
+            read_latency: Duration::ZERO,
+            blocking_read_count: 0,
             disk_job: None,
             service: None,
             stopped_at: BootTime::ZERO,
@@ -393,14 +399,17 @@ impl Cluster {
         self.now = self.now.max(time);
         let clock_error = self.peers[peer].clock_error_seconds * 1_000_000_000;
         let wall_time = UnixTime(self.get_wall_time().0 + clock_error);
-        let Peer { service: Some(service), disk_job, history, .. } = &mut self.peers[peer] else {
+        let Peer { service: Some(service), disk_job, history, storage, read_latency, .. } =
+            &mut self.peers[peer]
+        else {
             return;
         };
-        service.set_feature_level(self.feature_level);
-        service.handle_input(self.now, wall_time, IndexInput::SetHistory(*history));
         if matches!(input, Some(IndexInput::DiskJobFinished(_))) {
             disk_job.take().expect("a job is running").run();
         }
+        let initial_read_count = storage.count_reads();
+        service.set_feature_level(self.feature_level);
+        service.handle_input(self.now, wall_time, IndexInput::SetHistory(*history));
         match input {
             Some(input) => service.handle_input(self.now, wall_time, input),
             None => service.handle_timeout(self.now, wall_time),
@@ -409,15 +418,24 @@ impl Cluster {
         let next = self.queue.first_key_value();
         if next.is_some_and(|((time, _), (next_peer, ..))| *time <= self.now && *next_peer == peer)
         {
+            self.peers[peer].blocking_read_count += storage.count_reads() - initial_read_count;
             return;
         }
         let outputs: Vec<_> = std::iter::from_fn(|| service.poll_output()).collect();
+        let blocking_read_count = storage.count_reads() - initial_read_count;
+        let job_ends =
+            Vec::from_iter(std::iter::from_fn(|| service.poll_database_job()).map(|job| {
+                let (read_count, input) = (storage.count_reads(), job.run());
+                (self.now + *read_latency * (storage.count_reads() - read_count) as u32, input)
+            }));
         if let Some(job) = service.poll_disk_job() {
             *disk_job = Some(job);
             let (min, max) = self.peers[peer].disk_latency;
             let duration = if min == max { min } else { self.random.random_range(min..max) };
             self.enqueue(self.now + duration, peer, IndexInput::DiskJobFinished(duration));
         }
+        self.peers[peer].blocking_read_count += blocking_read_count;
+        job_ends.into_iter().for_each(|(time, input)| self.enqueue(time, peer, input));
         outputs.into_iter().for_each(|output| self.handle_output(peer, output));
     }
 

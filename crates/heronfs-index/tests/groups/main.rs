@@ -17,6 +17,7 @@ mod random_lifecycles;
 mod recovery;
 mod scrub;
 mod slow_disks;
+mod slow_reads;
 mod small_group_outages;
 mod storage;
 mod three_voters;

@@ -131,17 +131,3 @@ fn group_recovers_soon_whichever_voter_has_a_stalled_disk() {
         cluster.write((stalled_peer + 1) % 9, "a").unwrap();
     }
 }
-
-/// Only disk jobs run outside the thread that all groups of a peer share, and a query starts none.
-#[test]
-#[should_panic(expected = "every group has waited for a read")]
-fn query_that_misses_the_cache_blocks_no_other_group() {
-    let mut cluster = Cluster::with_group(8, 3);
-    cluster.write_batches(0, 8);
-    cluster.restart_all(&cluster.list_running());
-    cluster.wait_until_settled(3);
-    let read_count = cluster.peers[0].storage.count_reads();
-    cluster.list_names(0);
-    let new_read_count = cluster.peers[0].storage.count_reads() - read_count;
-    assert_eq!(new_read_count, 0, "every group has waited for a read");
-}

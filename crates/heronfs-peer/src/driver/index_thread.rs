@@ -1,19 +1,29 @@
-//! Runs the `IndexService` on a thread of its own, and its disk jobs on a blocking thread.
+//! Runs the `IndexService` on a runtime of its own, and its disk jobs on a blocking thread.
+//!
+//! The runtime has one worker, which also starts each database job, so a transaction that finds its
+//! pages in the cache costs no thread switch. Before a job reads from the disk, `block_in_place`
+//! moves the worker, and the service with it, to another thread.
 
 use std::io;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, mpsc};
-use std::thread::JoinHandle;
 use std::time::{Duration, Instant, SystemTime};
 
-use heronfs_index::{DiskJob, FileStorage, IndexConfig, IndexInput, IndexOutput, IndexService};
+use heronfs_index::{
+    DiskJob, FileStorage, IndexConfig, IndexInput, IndexOutput, IndexService,
+    MAX_DATABASE_JOB_COUNT,
+};
 use heronfs_net::ControlPool;
 use heronfs_proto::control::PeerMessage;
 use heronfs_proto::{BootTime, FeatureLevel, Revocations};
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::sync::mpsc;
+use tokio::task::JoinHandle;
 
 use super::consensus_pool::ConsensusPool;
 use super::data_plane::{CoreCommand, CoreHandle};
+use super::disk::THREAD_KEEP_ALIVE;
 use super::index_queue::ClientQueue;
 use crate::PeerInput;
 
@@ -34,11 +44,21 @@ pub(super) struct IndexSettings {
 }
 
 pub(super) struct IndexThread {
-    /// Other threads have weak references, so that dropping this one ends the thread.
-    inputs: Arc<mpsc::Sender<IndexInput>>,
+    /// Other threads have weak references, so that dropping this one ends the service.
+    inputs: Arc<mpsc::UnboundedSender<IndexInput>>,
     queue_length: Arc<AtomicUsize>,
     consensus: Arc<ConsensusPool>,
-    thread: JoinHandle<()>,
+    task: JoinHandle<()>,
+    runtime: BackgroundRuntime,
+}
+
+/// A runtime that a task of another one may drop.
+struct BackgroundRuntime(Option<Runtime>);
+
+impl Drop for BackgroundRuntime {
+    fn drop(&mut self) {
+        self.0.take().into_iter().for_each(Runtime::shutdown_background);
+    }
 }
 
 impl IndexThread {
@@ -49,8 +69,8 @@ impl IndexThread {
         client_queue: Arc<ClientQueue>,
         consensus: Arc<ConsensusPool>,
     ) -> io::Result<Self> {
-        let (runtime, pool) = consensus.get_or_start()?;
-        let (inputs, receiver) = mpsc::channel();
+        let (disk_runtime, pool) = consensus.get_or_start()?;
+        let (inputs, receiver) = mpsc::unbounded_channel();
         let queue_length = Arc::new(AtomicUsize::new(0));
         let inputs = Arc::new(inputs);
         let (weak_inputs, shared_length) = (Arc::downgrade(&inputs), queue_length.clone());
@@ -60,28 +80,27 @@ impl IndexThread {
             let _ = weak_inputs.upgrade().is_some_and(|inputs| inputs.send(input).is_ok());
         };
         client_queue.set_input_sender(send_input.clone());
-        let start_disk_job = move |job: DiskJob| {
-            let send_input = send_input.clone();
-            runtime.spawn_blocking(move || {
-                let start = Instant::now();
-                job.run();
-                send_input(IndexInput::DiskJobFinished(start.elapsed()));
-            });
-        };
-        let shared_length = queue_length.clone();
-        let thread = std::thread::Builder::new().name("index".to_owned()).spawn(move || {
-            let service = IndexService::new(config, Box::new(storage));
-            run_service(
-                service,
-                &receiver,
-                &shared_length,
-                start_disk_job,
-                &core,
-                &client_queue,
-                &pool,
-            );
-        })?;
-        Ok(Self { inputs, queue_length, consensus, thread })
+        let runtime = Builder::new_multi_thread()
+            .thread_name("index")
+            .worker_threads(1)
+            // The worker must find a thread while every job is blocked.
+            .max_blocking_threads(MAX_DATABASE_JOB_COUNT + 1)
+            .thread_keep_alive(THREAD_KEEP_ALIVE)
+            .enable_time()
+            .build()?;
+        let storage =
+            storage.with_blocking_hook(|operation| tokio::task::block_in_place(operation));
+        let task = runtime.spawn(run_service(
+            IndexService::new(config, Box::new(storage)),
+            receiver,
+            queue_length.clone(),
+            JobRunner { disk_runtime, send_input },
+            core,
+            client_queue,
+            pool,
+        ));
+        let runtime = BackgroundRuntime(Some(runtime));
+        Ok(Self { inputs, queue_length, consensus, task, runtime })
     }
 
     /// Queues `input`. Returns it if the queue is full.
@@ -103,7 +122,7 @@ impl IndexThread {
     /// Closes the database, so that the next start needs no repair. Drop the core's queue first.
     pub(super) fn join(self) {
         drop(self.inputs);
-        if self.thread.join().is_err() {
+        if self.runtime.0.as_ref().is_some_and(|runtime| runtime.block_on(self.task).is_err()) {
             tracing::error!("the index thread panicked");
         }
     }
@@ -123,7 +142,7 @@ pub(super) fn get_queue_limit(input: &IndexInput) -> Option<usize> {
 }
 
 fn queue_input(
-    inputs: &mpsc::Sender<IndexInput>,
+    inputs: &mpsc::UnboundedSender<IndexInput>,
     queue_length: &AtomicUsize,
     input: IndexInput,
 ) -> Option<IndexInput> {
@@ -134,25 +153,57 @@ fn queue_input(
     inputs.send(input).err().map(|error| error.0)
 }
 
-fn run_service(
+/// Starts jobs, and sends their ends to the service.
+struct JobRunner<F> {
+    disk_runtime: Handle,
+    send_input: F,
+}
+
+impl<F: Fn(IndexInput) + Clone + Send + 'static> JobRunner<F> {
+    fn start_disk_job(&self, job: DiskJob) {
+        let send_input = self.send_input.clone();
+        self.disk_runtime.spawn_blocking(move || {
+            let start = Instant::now();
+            job.run();
+            send_input(IndexInput::DiskJobFinished(start.elapsed()));
+        });
+    }
+
+    fn start_jobs(&self, service: &mut IndexService) {
+        service.poll_disk_job().into_iter().for_each(|job| self.start_disk_job(job));
+        while let Some(job) = service.poll_database_job() {
+            let send_input = self.send_input.clone();
+            tokio::spawn(async move { send_input(job.run()) });
+        }
+    }
+}
+
+async fn run_service(
     mut service: IndexService,
-    inputs: &mpsc::Receiver<IndexInput>,
-    queue_length: &AtomicUsize,
-    start_disk_job: impl Fn(DiskJob),
-    core: &CoreHandle,
-    client_queue: &ClientQueue,
-    pool: &ControlPool,
+    mut inputs: mpsc::UnboundedReceiver<IndexInput>,
+    queue_length: Arc<AtomicUsize>,
+    job_runner: JobRunner<impl Fn(IndexInput) + Clone + Send + 'static>,
+    core: CoreHandle,
+    client_queue: Arc<ClientQueue>,
+    pool: ControlPool,
 ) {
     let network = pool.network();
     let levels = network.watch_feature_level();
+    let mut batch = Vec::new();
     loop {
         let delay = service.poll_timeout().map_or(Duration::MAX, |at| at - BootTime::now());
-        let first_input = match inputs.recv_timeout(delay) {
-            Err(mpsc::RecvTimeoutError::Disconnected) => return,
-            result => result.ok(),
-        };
+        if delay.is_zero() || !inputs.is_empty() {
+            // The jobs of the last pass have not started yet.
+            tokio::task::yield_now().await;
+        }
+        if !delay.is_zero() || !inputs.is_empty() {
+            let receive = inputs.recv_many(&mut batch, MAX_BATCH_LENGTH);
+            if tokio::time::timeout(delay, receive).await == Ok(0) {
+                return;
+            }
+        }
         service.set_feature_level(*levels.borrow());
-        for input in first_input.into_iter().chain(inputs.try_iter()).take(MAX_BATCH_LENGTH) {
+        for input in batch.drain(..) {
             queue_length.fetch_sub(1, Ordering::Relaxed);
             client_queue.release_slot(&input);
             service.handle_input(BootTime::now(), SystemTime::now().into(), input);
@@ -164,8 +215,8 @@ fn run_service(
         while let Some(output) = service.poll_output() {
             if let IndexOutput::GrantRemoved(removal) = output {
                 network.add_revocations(Revocations {
-                    names: Vec::new(),
                     grant_removals: vec![removal],
+                    ..Revocations::default()
                 });
             } else if *levels.borrow() >= FeatureLevel::LEVEL_2
                 && let IndexOutput::Send { to, message } = output
@@ -173,13 +224,11 @@ fn run_service(
                 // Below that level, a member may accept only control connections.
                 pool.send(to, PeerMessage::Consensus(message));
             } else if let Some(output) = client_queue.route_output(output)
-                && core.0.blocking_send(CoreCommand::Input(PeerInput::Index(output))).is_err()
+                && core.0.send(CoreCommand::Input(PeerInput::Index(output))).await.is_err()
             {
                 return;
             }
         }
-        if let Some(job) = service.poll_disk_job() {
-            start_disk_job(job);
-        }
+        job_runner.start_jobs(&mut service);
     }
 }

@@ -1,12 +1,13 @@
 //! The thread that runs a peer's `IndexService`.
 //!
-//! Any `poll_output` call may block in a read, so time can pass, and the process can end,
-//! between any two outputs.
+//! Time can pass, and the process can end, between any two outputs. A database job may wait for reads.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use heronfs_index::{DiskJob, HostedGroup, IndexConfig, IndexInput, IndexOutput, IndexService};
+use heronfs_index::{
+    DatabaseJob, DiskJob, HostedGroup, IndexConfig, IndexInput, IndexOutput, IndexService,
+};
 use heronfs_peer::PeerInput;
 use heronfs_proto::control::Response;
 use heronfs_proto::index::{BlobStatus, IndexRequest, IndexResponse, Query, Reply};
@@ -16,7 +17,7 @@ use rand::RngExt;
 use crate::event::{LocalEvent, Timer};
 use crate::{HostId, Simulation};
 
-/// The probability that the thread blocks after an output.
+/// The probability that the thread is descheduled after an output, and that a database job blocks.
 const BLOCKING_PROBABILITY: f64 = 0.05;
 
 #[derive(Default)]
@@ -26,6 +27,8 @@ pub(super) struct IndexThread {
     timer: Timer,
     /// The running job, its start and its end, at which it takes effect.
     disk_job: Option<(DiskJob, Duration, Duration)>,
+    /// The running jobs, each with the time at which it takes effect.
+    database_jobs: Vec<(DatabaseJob, Duration)>,
     /// An [`LocalEvent::IndexStep`] is queued.
     is_scheduled: bool,
     /// The service has outputs that were not polled.
@@ -106,13 +109,23 @@ impl Simulation {
             let end = self.now + self.draw_duration(self.config.disk_latency.clone());
             self.get_process(host_id).index.disk_job = Some((job, self.now, end));
         }
+        while let Some(service) = &mut self.get_process(host_id).index.service
+            && let Some(job) = service.poll_database_job()
+        {
+            let mut end = self.now;
+            if self.random.random_bool(BLOCKING_PROBABILITY) {
+                end += self.draw_duration(self.config.disk_latency.clone());
+            }
+            self.get_process(host_id).index.database_jobs.push((job, end));
+        }
         let thread = &mut self.get_process(host_id).index;
         (thread.is_draining, thread.is_scheduled) = (false, false);
         if !thread.inputs.is_empty() {
             return self.wake_index_thread(host_id);
         }
         let deadline = thread.service.as_ref().and_then(|service| service.poll_timeout());
-        let job_end = thread.disk_job.as_ref().map(|(_, _, end)| *end);
+        let job_ends = thread.database_jobs.iter().map(|(_, end)| *end);
+        let job_end = job_ends.chain(thread.disk_job.as_ref().map(|(_, _, end)| *end)).min();
         let time =
             deadline.map(|deadline| self.hosts[host_id.0].convert_deadline(self.now, deadline));
         let Some(time) = time.into_iter().chain(job_end).min().map(|time| time.max(self.now))
@@ -146,6 +159,9 @@ impl Simulation {
         if let Some((job, start, end)) = thread.disk_job.take_if(|(_, _, end)| *end <= self.now) {
             job.run();
             service.handle_input(now, wall_time, IndexInput::DiskJobFinished(end - start));
+        }
+        for (job, _) in thread.database_jobs.extract_if(.., |(_, end)| *end <= self.now) {
+            service.handle_input(now, wall_time, job.run());
         }
         for input in thread.inputs.drain(..) {
             service.handle_input(now, wall_time, input);

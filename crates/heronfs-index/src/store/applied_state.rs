@@ -1,0 +1,81 @@
+//! The state machine as jobs read and change it, and the summary of it that stays in memory.
+
+use heronfs_namespace::{Command, Namespace};
+use heronfs_proto::consensus::LogEntry;
+use heronfs_proto::index::{IndexResponse, UnixTime};
+use heronfs_proto::{GrantRemoval, VolumeId};
+use redb::{ReadTransaction, WriteTransaction};
+
+use super::tables;
+use crate::database::{Database, Pending, StorageResult};
+
+/// What a member needs to know of a state machine without a job.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct StateSummary {
+    /// The last entry that it includes, or 0 if there is no state machine.
+    pub(crate) index: u64,
+    /// The time of the last command.
+    pub(crate) time: UnixTime,
+    pub(super) epochs: Vec<u64>,
+}
+
+impl StateSummary {
+    pub(super) fn read(
+        transaction: &ReadTransaction,
+        namespace: &Namespace,
+        index: u64,
+    ) -> StorageResult<Self> {
+        Ok(Self {
+            index,
+            time: namespace.get_time(transaction)?,
+            epochs: namespace.list_epochs(transaction)?,
+        })
+    }
+}
+
+/// A result of applying a command.
+#[derive(Debug)]
+pub(crate) enum Applied {
+    Command { index: u64, response: IndexResponse },
+    GrantRemoval(GrantRemoval),
+}
+
+/// Applies the commands among `entries`, which start at `first_index`.
+pub(super) fn apply_commands(
+    transaction: &WriteTransaction,
+    namespace: &Namespace,
+    first_index: u64,
+    entries: &[LogEntry],
+) -> StorageResult<Vec<Applied>> {
+    let mut results = Vec::new();
+    for (entry, index) in entries.iter().zip(first_index..) {
+        if !entry.is_configuration && !entry.data.is_empty() {
+            let command = Command::decode(&entry.data)?;
+            let (response, removals) =
+                namespace.apply_and_list_grant_removals(transaction, &command)?;
+            results.push(Applied::Command { index, response });
+            results.extend(removals.into_iter().map(Applied::GrantRemoval));
+        }
+    }
+    Ok(results)
+}
+
+/// The result of [`read_state`]: the last entry that the state included, and the value. It is `None`
+/// if the state was deleted first.
+pub(crate) type PendingRead<T> = Pending<Option<(u64, T)>>;
+
+/// Calls `read` in a job, on a state machine of `group_id` that includes the entry `min_index`.
+pub(super) fn read_state<T: Send + 'static>(
+    database: &Database,
+    group_id: VolumeId,
+    min_index: u64,
+    read: impl FnOnce(&ReadTransaction, &Namespace) -> StorageResult<T> + Send + 'static,
+) -> PendingRead<T> {
+    database.read(Some(group_id.ring_key()), move |transaction| {
+        // Writes that were queued later may have run, and a Raft snapshot changes the slot.
+        let record = tables::read_record(&transaction, group_id.ring_key())?;
+        let record = record.filter(|it| it.group_id == group_id && it.applied.index >= min_index);
+        let Some(record) = record else { return Ok(None) };
+        Ok(Some((record.applied.index, read(&transaction, &record.get_namespace())?)))
+    })
+}
