@@ -4,16 +4,21 @@
 Usage: HERONFS_BINARY=RELEASED_BINARY tests/write_cluster_archive.py ARCHIVE
 
 The archive has the `peers` directory and `expected.json`, a list of commands with their output.
-`crates/heronfs/tests/cluster/upgrades.rs` repeats those commands.
+`crates/heronfs/tests/cluster/upgrades.rs` repeats those commands. `expected-s3.json` has what
+`describe_objects` returned, for `test_s3_upgrade.py`.
 """
 
+import fcntl
 import json
 import os
 import signal
 import subprocess
 import sys
 import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
+from typing import Any
 
 import boto3
 
@@ -61,21 +66,50 @@ def write_with_mount(cluster: Cluster) -> None:
         (volume / "empty-directory").mkdir()
 
 
-def write_with_s3(cluster: Cluster) -> None:
+@contextmanager
+def connect_s3(cluster: Cluster) -> Iterator[Any]:
     with cluster.start_s3() as url:
         keys = {"aws_access_key_id": ACCESS_KEY, "aws_secret_access_key": SECRET_KEY}
-        s3 = boto3.client("s3", endpoint_url=url, region_name="us-east-1", **keys)
-        for key, lengths in {"s3/multipart": [MIN_PART_BYTES, 1000], "incomplete": [1000]}.items():
-            upload = {"Bucket": "data", "Key": key}
-            created = s3.create_multipart_upload(**upload, Metadata={"sample": "17"})
-            upload["UploadId"] = created["UploadId"]
-            parts = []
-            for number, length in enumerate(lengths, 1):
-                content = build_content(f"part {number}", length)
-                etag = s3.upload_part(**upload, PartNumber=number, Body=content)["ETag"]
-                parts.append({"PartNumber": number, "ETag": etag})
-            if key != "incomplete":
-                s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
+        yield boto3.client("s3", endpoint_url=url, region_name="us-east-1", **keys)
+
+
+def write_with_s3(cluster: Cluster, s3: Any) -> None:
+    for key, lengths in {"s3/multipart": [MIN_PART_BYTES, 0, 1000], "incomplete": [1000]}.items():
+        upload = {"Bucket": "data", "Key": key}
+        created = s3.create_multipart_upload(**upload, Metadata={"sample": "17"})
+        upload["UploadId"] = created["UploadId"]
+        parts = []
+        for number, length in enumerate(lengths, 1):
+            content = build_content(f"part {number}", length)
+            etag = s3.upload_part(**upload, PartNumber=number, Body=content)["ETag"]
+            parts.append({"PartNumber": number, "ETag": etag})
+        if key != "incomplete":
+            s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
+    cluster.run("mkdir", "/data/kept")
+    for key in ["kept/", "deleted-marker/", "deleted-marker/file"]:
+        s3.put_object(Bucket="data", Key=key)
+    s3.delete_object(Bucket="data", Key="deleted-marker/")
+
+
+def describe_objects(s3: Any) -> list[list[str]]:
+    """Return what the endpoint derives from the metadata that the index records."""
+    rows = []
+    for item in s3.list_objects_v2(Bucket="data")["Contents"]:
+        head = s3.head_object(Bucket="data", Key=item["Key"], PartNumber=1)
+        values = [item["LastModified"], item["ETag"], head.get("PartsCount"), head["Metadata"]]
+        rows.append([item["Key"], *map(str, values)])
+    return rows
+
+
+def abandon_lock(cluster: Cluster) -> None:
+    """Leave the exclusive lock of a killed mount on `/data/edited`."""
+    mount_point = cluster.directory / "mount"
+    with cluster.start_mount(mount_point) as process:
+        descriptor = os.open(mount_point / "data/edited", os.O_RDONLY)
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        process.kill()
+        process.wait()
+    subprocess.run(["fusermount3", "-uzq", mount_point], check=False)
 
 
 def write_at_limits(cluster: Cluster, offset_path: Path) -> None:
@@ -126,14 +160,19 @@ def write_archive(archive_path: Path, directory: Path) -> None:
         os.kill(lagging_id, signal.SIGKILL)
         write_at_limits(cluster, offset_path)
         write_with_mount(cluster)
-        write_with_s3(cluster)
-        cluster.run("cp", "/data/directory/file", "/data/source/copy")
-        # No fsync follows its application, so after the kill it is in the logs only.
-        cluster.run("mv", "/data/source", "/data/moved")
+        with connect_s3(cluster) as s3:
+            write_with_s3(cluster, s3)
+            cluster.run("cp", "/data/directory/file", "/data/source/copy")
+            abandon_lock(cluster)
+            # No fsync follows its application, so after the kill it is in the logs only.
+            cluster.run("mv", "/data/source", "/data/moved")
+            (directory / "expected-s3.json").write_text(json.dumps(describe_objects(s3)))
         (directory / "expected.json").write_text(json.dumps(record_outputs(cluster)))
         for process_id in other_ids:
             os.kill(process_id, signal.SIGKILL)
-    members = ["--exclude=log", "--exclude=pid", "peers", "expected.json"]
+    # The tests issue new credentials, which the file `cluster` would refuse.
+    members = [f"--exclude={name}" for name in ("log", "pid", "cluster")]
+    members += ["peers", "expected.json", "expected-s3.json"]
     subprocess.run(["tar", "-czf", archive_path, "-C", directory, *members], check=True)
 
 

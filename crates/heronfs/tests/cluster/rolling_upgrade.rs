@@ -121,7 +121,16 @@ impl Fleet<'_> {
         assert_eq!(list_chunk_ids(), chunk_ids);
     }
 
-    fn run_upgrade(&self, old: &Path, new: &Path) {
+    /// Asserts that a client of release 0.2.0, `old`, sees the time of a directory's rename.
+    fn assert_rename_is_recorded(&self, old: &Path, new: &Path, name: &str) {
+        self.run(new, "mkdir /data/directory", &[]).expect_success();
+        self.run(new, &format!("mv /data/directory /data/{name}"), &[]).expect_success();
+        let entry = self.run(old, &format!("stat --json /data/{name}"), &[]).expect_json();
+        assert!(entry["metadata"]["heronfs-moved"].is_string(), "{entry}");
+    }
+
+    /// If `is_imitation`, `new` has the additions of `tests/build_next_release.py`.
+    fn run_upgrade(&self, old: &Path, new: &Path, is_imitation: bool) {
         let scrub_peer = |index: usize| {
             self.run(new, &format!("scrub --peer {}", self.cluster.peers()[index].address()), &[])
         };
@@ -132,11 +141,17 @@ impl Fleet<'_> {
         self.restart_peers(new, 0..5);
         assert_eq!(get_status()["releases"][1]["peer_count"], 5);
         scrub_peer(0).expect_success();
-        scrub_peer(LAST_PEER).expect_failure(UNAVAILABLE, "unsupported request");
+        if is_imitation {
+            scrub_peer(LAST_PEER).expect_failure(UNAVAILABLE, "unsupported request");
+        }
         finalize_upgrade().expect_failure(UNAVAILABLE, "3 of 8 live peers do not support");
 
         self.restart_peers(new, 5..PEER_COUNT);
-        set_quota().expect_failure(DENIED, "heronfs upgrade finalize");
+        if is_imitation {
+            set_quota().expect_failure(DENIED, "heronfs upgrade finalize");
+        } else {
+            self.assert_rename_is_recorded(old, new, "before");
+        }
         self.restart_peers(old, 0..PEER_COUNT);
         let status = get_status();
         assert_eq!(status["releases"][0]["supported_level"], status["feature_level"]);
@@ -147,6 +162,9 @@ impl Fleet<'_> {
         finalize_upgrade().expect_success();
         assert_ne!(get_status()["feature_level"], status["feature_level"]);
         set_quota().expect_success();
+        if !is_imitation {
+            self.assert_rename_is_recorded(old, new, "after");
+        }
         let volume = self.run(old, "volume list --json", &[]).expect_json();
         assert_eq!(volume["quota_bytes"], 1_000_000_000_000_u64);
         check_continuously(ABSENCE_DURATION, || self.assert_no_repair());
@@ -167,9 +185,20 @@ impl Fleet<'_> {
 #[ignore = "needs HERONFS_NEXT_BINARY=$(tests/build_next_release.py), as in .ci/run"]
 fn upgrade_rollback_and_finalization_fail_no_operation_and_repair_nothing() {
     let next_program = PathBuf::from(std::env::var_os("HERONFS_NEXT_BINARY").unwrap());
+    check_rolling_upgrade(Path::new(PROGRAM), &next_program, true);
+}
+
+#[test]
+#[ignore = "needs HERONFS_PREVIOUS_BINARY, a build of release 0.2.0"]
+fn previous_release_is_upgraded_rolled_back_and_finalized_alike() {
+    let previous_program = PathBuf::from(std::env::var_os("HERONFS_PREVIOUS_BINARY").unwrap());
+    check_rolling_upgrade(&previous_program, Path::new(PROGRAM), false);
+}
+
+fn check_rolling_upgrade(old: &Path, new: &Path, is_imitation: bool) {
     let directory = TempDir::with_prefix("heronfs-upgrade-").unwrap();
     let installed_program = &directory.path().join("heronfs");
-    symlink(PROGRAM, installed_program).unwrap();
+    symlink(old, installed_program).unwrap();
     let front_end_count = usize::from(std::env::var_os("HERONFS_TEST_FRONT_ENDS").is_some());
     let options = RunOptions {
         peer_count: PEER_COUNT,
@@ -183,7 +212,7 @@ fn upgrade_rollback_and_finalization_fail_no_operation_and_repair_nothing() {
         let (idle_blobs, idle_copies) = Default::default();
         let mut fleet = Fleet { cluster, installed_program, idle_blobs, idle_copies };
         fleet.write_idle_files();
-        fleet.run_upgrade(Path::new(PROGRAM), &next_program);
+        fleet.run_upgrade(old, new, is_imitation);
     });
     let report = check_history(&history.unwrap());
     println!("{report}");

@@ -3,9 +3,13 @@
 use std::fs;
 use std::process::Command;
 
+use heronfs_client::Group;
 use heronfs_proto::FeatureLevel;
+use heronfs_proto::index::Mutation;
 use serde_json::Value;
+use tokio::runtime::Runtime;
 
+use crate::administration::create_admin_client;
 use crate::fixture::{TestCluster, run_command, wait_until};
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
@@ -80,10 +84,61 @@ fn crashed_cluster_of_feature_level_1_opens_whole() {
     assert_archive_opens_whole("feature-level-1.tar.gz");
 }
 
+/// Its logs have the rename of a directory that no peer has stored as applied.
+#[test]
+fn crashed_cluster_of_feature_level_2_opens_whole() {
+    assert_archive_opens_whole("feature-level-2.tar.gz");
+}
+
+#[test]
+fn cluster_stays_whole_if_all_peers_crash_after_any_step_of_the_finalization() {
+    let cluster = start_archived_cluster("feature-level-2.tar.gz");
+    let level_paths = Vec::from_iter(
+        cluster.peers().iter().map(|peer| peer.data_directory().join("feature-level")),
+    );
+    let level_2_record = fs::read(&level_paths[0]).unwrap();
+    let all_peers = Vec::from_iter(0..PEER_COUNT);
+    let commit_level = || {
+        let runtime = Runtime::new().unwrap();
+        let client = create_admin_client(&cluster, &runtime);
+        let mutation = Mutation::RaiseFeatureLevel(FeatureLevel::MAX);
+        runtime.block_on(client.mutate(Group::Root, mutation)).unwrap();
+    };
+    let finalize = || drop(cluster.run(&["upgrade", "finalize"]).expect_success());
+    // It stores the header at the current level, and changes no output.
+    let write_command = || drop(cluster.run(&["volume", "quota", "data", "1GB"]).expect_success());
+    // A peer can store a log entry of the new level before its file with that level.
+    let lose_level_files = || {
+        write_command();
+        cluster.kill_peers(&all_peers);
+        level_paths.iter().for_each(|path| fs::write(path, &level_2_record).unwrap());
+    };
+    let steps: [&dyn Fn(); 7] = [
+        &write_command,
+        &commit_level,
+        &finalize,
+        &lose_level_files,
+        &write_command,
+        &finalize,
+        &write_command,
+    ];
+    for run_step in steps {
+        run_step();
+        cluster.kill_peers(&all_peers);
+        cluster.restart_peers(&all_peers).unwrap();
+        assert_recorded_outputs(&cluster);
+        wait_until_voters_are_current(&cluster);
+    }
+    assert_cluster_is_whole(&cluster);
+}
+
 fn assert_archive_opens_whole(archive_name: &str) {
-    let cluster = start_archived_cluster(archive_name);
-    assert_recorded_outputs(&cluster);
-    wait_until_voters_are_current(&cluster);
+    assert_cluster_is_whole(&start_archived_cluster(archive_name));
+}
+
+fn assert_cluster_is_whole(cluster: &TestCluster) {
+    assert_recorded_outputs(cluster);
+    wait_until_voters_are_current(cluster);
 
     let create_user = |name| {
         cluster.run(&["credential", "create", "--role=user", "--name", name, "--output", name])
