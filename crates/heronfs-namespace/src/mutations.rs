@@ -4,7 +4,6 @@ use heronfs_proto::Identity;
 use heronfs_proto::codec::measure_encoded_size;
 use heronfs_proto::index::{IndexError, MAX_PAGE_BYTES, Mutation, Outcome};
 
-use crate::discard_scan::DiscardScan;
 use crate::error::{Result, StorageError, check_limit};
 use crate::state::WritableState;
 
@@ -21,13 +20,11 @@ impl WritableState<'_> {
         let mut outcomes = Vec::with_capacity(mutations.len());
         let mut reply_bytes = 0;
         for mutation in mutations {
-            self.forget_inexact_scan(mutation);
             let outcome = self.run_atomically(|state| {
                 check_limit("the size of the batch's reply", reply_bytes, MAX_PAGE_BYTES as u64)?;
                 state.authorize_mutation(identity, mutation)?;
                 state.mutate_within_quota(|state| state.apply_mutation(identity, mutation))
             })?;
-            self.forget_inexact_scan(mutation);
             if matches!((mutation, &outcome), (Mutation::RequireLock(_), Err(_))) {
                 outcomes.resize(mutations.len(), outcome);
                 break;
@@ -36,16 +33,6 @@ impl WritableState<'_> {
             outcomes.push(outcome);
         }
         Ok(outcomes)
-    }
-
-    /// At feature level 1 the scan must be exact, so no mutation that can change the references of
-    /// retained versions shares it.
-    fn forget_inexact_scan(&mut self, mutation: &Mutation) {
-        let keeps_references = !self.header.retention.is_zero()
-            && matches!(mutation, Mutation::Commit { .. } | Mutation::CreateDirectory { .. });
-        if !keeps_references {
-            self.discard_scan = DiscardScan::default();
-        }
     }
 
     fn apply_mutation(&mut self, identity: &Identity, mutation: &Mutation) -> Result<Outcome> {

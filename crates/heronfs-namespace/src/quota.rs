@@ -4,7 +4,6 @@ use heronfs_proto::index::{BlobExtent, IndexError, Outcome, Reply, UNRESERVED_UP
 use heronfs_proto::{BlobId, Capability};
 
 use crate::ReplayRules;
-use crate::discard_scan::DiscardScan;
 use crate::error::Result;
 use crate::keys::{self, Key};
 use crate::state::{State, Table, WritableState};
@@ -80,25 +79,10 @@ impl WritableState<'_> {
             || if self.rules >= ReplayRules::LEVEL_2 {
                 excess_bytes <= self.get_discardable_bytes()?
             } else {
-                self.discard_at_level_1(excess_bytes)?
+                self.release_space(target_bytes)?;
+                self.header.usage.stored_bytes <= target_bytes
             };
         if is_admitted { Ok(()) } else { Err(refusal.into()) }
-    }
-
-    /// Returns whether it has freed `excess_bytes`. Voters of the earlier release always try and
-    /// roll back, so the attempt is skipped only if it would fail and use up the work budget.
-    fn discard_at_level_1(&mut self, excess_bytes: u64) -> Result<bool> {
-        if !self.can_discard(excess_bytes)?
-            && !self.discard_scan.is_truncated()
-            && self.discard_scan.version_count >= self.work_budget
-        {
-            self.work_budget = 0;
-            return Ok(false);
-        }
-        self.discard_scan = DiscardScan::default();
-        let target_bytes = self.header.usage.stored_bytes - excess_bytes;
-        self.release_space(target_bytes)?;
-        Ok(self.header.usage.stored_bytes <= target_bytes)
     }
 
     /// Runs `mutate`, and applies the quota to the bytes that it has stored or committed.

@@ -11,7 +11,6 @@ use redb::ReadableTable;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::discard_scan::DiscardScan;
 use crate::error::{Result, StorageError, split_failure};
 use crate::keys::{self, Key};
 use crate::records::Header;
@@ -35,7 +34,6 @@ pub(crate) struct State<T> {
     pub work_budget: usize,
     /// The rules of the command. In a query they are [`Header::min_rules`].
     pub rules: ReplayRules,
-    pub discard_scan: DiscardScan,
     /// The previous value of each key that the command has written, oldest first.
     undo_log: Vec<(Vec<u8>, Option<Vec<u8>>)>,
 }
@@ -85,7 +83,6 @@ impl<T: Table> State<T> {
             rules: header.min_rules,
             header,
             work_budget: WORK_BUDGET,
-            discard_scan: DiscardScan::default(),
             undo_log: Vec::new(),
         }
     }

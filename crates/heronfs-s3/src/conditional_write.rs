@@ -34,7 +34,7 @@ impl Precondition {
     }
 }
 
-pub(crate) fn build_existence_error(key: &ObjectKey) -> S3Error {
+fn build_existence_error(key: &ObjectKey) -> S3Error {
     s3_error!(PreconditionFailed, "the object {:?} exists", key.path.to_string())
 }
 
@@ -103,7 +103,7 @@ impl<'a> ConditionalWrite<'a> {
     }
 
     /// Fails if attempts have been refused for the client's timeout.
-    pub fn check_deadline(&mut self) -> S3Result<()> {
+    fn check_deadline(&mut self) -> S3Result<()> {
         let (now, timeout) = (BootTime::now(), self.client.timeout());
         if now < *self.deadline.get_or_insert(now + timeout) {
             return Ok(());

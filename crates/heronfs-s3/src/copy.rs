@@ -15,7 +15,7 @@ use crate::adapter::VerifiedRequest;
 use crate::checksum::ContentHasher;
 use crate::conditional_write::{ConditionalWrite, Precondition, build_options};
 use crate::conditions::{ReadDecision, evaluate_read_conditions};
-use crate::directories::{has_feature_level_2, put_marker, store_marker};
+use crate::directories::{put_marker, store_marker};
 use crate::error::convert_error;
 use crate::object::{
     ObjectKey, bind_content_headers, build_attributes, check_version_id, convert_time,
@@ -157,8 +157,7 @@ async fn share_object(
             write.resolve_condition().await?
         };
         let result = if key.is_directory {
-            let replaces_marker = has_feature_level_2(client).await.then_some(true);
-            store_marker(client, &key.path, condition, replaces_marker, &attributes).await
+            store_marker(client, &key.path, condition, Some(true), &attributes).await
         } else {
             bind_content_headers(&mut attributes, &entry);
             // A single blob does not show the parts of an object that was stored again.

@@ -2,9 +2,8 @@
 
 use std::time::Duration;
 
-use futures::{FutureExt, TryStreamExt};
+use futures::TryStreamExt;
 use heronfs_client::{Client, Error, Result};
-use heronfs_proto::FeatureLevel;
 use heronfs_proto::index::{
     Attributes, Condition, Entry, IndexError, ListedEntry, Mutation, Outcome, RemoveMode,
 };
@@ -12,25 +11,13 @@ use heronfs_proto::path::RemotePath;
 use hyper::header::CONTENT_TYPE;
 use s3s::S3Result;
 
-use crate::conditional_write::{
-    ConditionalWrite, Precondition, build_existence_error, build_options,
-};
-use crate::error::{convert_error, is_missing_object};
+use crate::conditional_write::{ConditionalWrite, Precondition, build_options};
+use crate::error::is_missing_object;
 
-/// A directory keeps its version when it becomes a marker or ceases to be one. Feature level 1 has no
-/// condition for that, so conditional requests reserve this name in it instead, in turn.
-const MARKER_RESERVATION_NAME: &str = ".heronfs-marker-reservation";
-const RESERVATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const REMOVAL_RETRY_DELAY: Duration = Duration::from_millis(200);
-/// While the root index is unavailable, a request continues after this long as at feature level 1.
-const FEATURE_LEVEL_TIMEOUT: Duration = Duration::from_secs(1);
 
-pub(crate) async fn has_feature_level_2(client: &Client) -> bool {
-    let client = client.with_timeout(client.timeout().min(FEATURE_LEVEL_TIMEOUT));
-    client.has_feature_level(FeatureLevel::LEVEL_2).await.unwrap_or(false)
-}
-
-/// Creates or replaces the marker at `path` under `condition`. `replaces_marker` needs feature level 2.
+/// Creates or replaces the marker at `path` under `condition`. A directory keeps its version when it
+/// becomes a marker or ceases to be one, so `replaces_marker` is a further condition.
 pub(crate) async fn store_marker(
     client: &Client,
     path: &RemotePath,
@@ -62,29 +49,6 @@ pub(crate) async fn store_marker(
     }
 }
 
-/// Runs `change` of the marker at the key of `write` while no other conditional request does.
-async fn serialize_marker_change<T>(
-    write: &mut ConditionalWrite<'_>,
-    change: impl Future<Output = S3Result<T>>,
-) -> S3Result<T> {
-    let path = write.key.path.join(MARKER_RESERVATION_NAME);
-    let path = path.map_err(|error| convert_error(error.into()))?;
-    loop {
-        match write.client.reserve_name(&path).await {
-            Ok(reservation) => {
-                let result = change.await;
-                reservation.release().await;
-                return result;
-            }
-            Err(Error::Index(IndexError::AlreadyExists(_))) => write.check_deadline()?,
-            // Without a directory, the condition of `change` decides.
-            Err(error) if is_missing_object(&error) => return change.await,
-            Err(error) => return Err(convert_error(error)),
-        }
-        tokio::time::sleep(RESERVATION_POLL_INTERVAL).await;
-    }
-}
-
 /// Creates or replaces the marker at the key of `write`.
 pub(crate) async fn put_marker(
     write: &mut ConditionalWrite<'_>,
@@ -94,54 +58,12 @@ pub(crate) async fn put_marker(
     let is_exclusive = matches!(write.precondition, Precondition::IfAbsent);
     loop {
         let condition = write.resolve_condition().await?;
-        let has_version = matches!(condition, Condition::Version(_));
-        let is_checked = has_version && has_feature_level_2(client).await;
-        let replaces_marker = is_checked.then_some(!is_exclusive);
-        let storing = store_marker(client, &key.path, condition, replaces_marker, attributes);
-        let result = if is_exclusive && has_version && !is_checked {
-            let change = async {
-                match key.find_entry(client).await? {
-                    Some(_) => Err(build_existence_error(key)),
-                    None => Ok(storing.await),
-                }
-            };
-            serialize_marker_change(write, change).await?
-        } else {
-            storing.await
-        };
-        match result {
+        let replaces_marker = matches!(condition, Condition::Version(_)).then_some(!is_exclusive);
+        match store_marker(client, &key.path, condition, replaces_marker, attributes).await {
             Ok(entry) => return Ok(entry),
             Err(error) => write.handle_failure(error).await?,
         }
     }
-}
-
-/// Removes the marker at the key of `write` under `condition`. Its directory stays if it has entries.
-/// A directory that is no object stays too: a mount may have a new file in it.
-pub(crate) async fn remove_marker(
-    write: &mut ConditionalWrite<'_>,
-    condition: Condition,
-) -> S3Result<Result<()>> {
-    let (client, key) = (write.client, write.key);
-    if has_feature_level_2(client).await {
-        return Ok(client.remove(&key.path, RemoveMode::Marker, condition).await.map(drop));
-    }
-    let removal = async {
-        let entry = client.stat(&key.path).await?;
-        if !key.is_object(&entry) {
-            return Err(IndexError::NotFound(key.path.to_string()).into());
-        }
-        let condition = match condition {
-            Condition::Always => Condition::Version(entry.version),
-            condition => condition,
-        };
-        let mode = RemoveMode::Object { is_directory: true };
-        client.remove(&key.path, mode, condition).await.map(drop)
-    };
-    if condition == Condition::Always {
-        return Ok(removal.await);
-    }
-    serialize_marker_change(write, removal.map(Ok)).await
 }
 
 /// Removes the directory `path` if it consists only of directories that are no objects, which an
@@ -171,10 +93,6 @@ async fn remove_empty_tree(client: &Client, path: &RemotePath) -> Result<bool> {
         if !entry.is_plain_directory() {
             return Ok(false);
         }
-    }
-    // Feature level 1 has no removal that spares a directory in which a mount has an uncommitted file.
-    if !client.has_feature_level(FeatureLevel::LEVEL_2).await? {
-        return Ok(false);
     }
     client.remove(path, RemoveMode::EmptyTree, Condition::Version(root.version)).await?;
     Ok(true)

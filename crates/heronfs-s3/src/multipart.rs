@@ -1,6 +1,5 @@
 //! Multipart uploads. Their state is in the index, so any endpoint can continue one.
 
-use futures::{FutureExt, TryFutureExt};
 use heronfs_client::{Client, Error, StoredContent};
 use heronfs_proto::index::{
     BlobExtent, Destination, Entry, IndexError, MAX_BLOBS_PER_VERSION, MAX_PAGE_LENGTH,
@@ -14,7 +13,6 @@ use crate::checksum::{
 };
 use crate::conditional_write::{ConditionalWrite, Precondition};
 use crate::copy::{check_source_conditions, copy_content, parse_copy_source};
-use crate::directories::has_feature_level_2;
 use crate::error::{convert_error, convert_unexpected_reply};
 use crate::listing::{KeyEncoder, clamp_limit};
 use crate::object::{ObjectKey, build_attributes, convert_time, parse_bucket};
@@ -57,27 +55,24 @@ impl PartAddress {
         })
     }
 
-    /// Commits the result of `upload`.
+    /// Commits `content`, and returns its ETag.
     async fn commit(
         &self,
         client: &Client,
-        upload: impl Future<Output = S3Result<(StoredContent, Checksum)>>,
-    ) -> S3Result<(Option<ETag>, Checksum)> {
-        let ((mut content, checksum), is_level_2) =
-            tokio::try_join!(upload, has_feature_level_2(client).map(Ok))?;
+        mut content: StoredContent,
+        checksum: &Checksum,
+    ) -> S3Result<Option<ETag>> {
         let etag = content.etag.clone().map(ETag::Strong);
-        if is_level_2 {
-            content.etag = content.etag.map(|md5| add_fingerprint(&md5, &checksum));
-        }
+        content.etag = content.etag.map(|md5| add_fingerprint(&md5, checksum));
         client
             .commit_part(&self.key.path, self.upload_id, self.number, content)
             .await
             .map_err(convert_error)?;
-        Ok((etag, checksum))
+        Ok(etag)
     }
 }
 
-/// Returns the ETag in which an index of feature level 2 stores and compares `checksum` of a part.
+/// Returns the ETag in which the index stores and compares `checksum` of a part.
 fn add_fingerprint(md5: &str, checksum: &Checksum) -> String {
     compute_fingerprint(checksum)
         .map_or(md5.to_owned(), |fingerprint| format!("{md5}-{fingerprint}"))
@@ -128,8 +123,8 @@ pub(crate) async fn upload_part(
     let body = request.input.body.take();
     let input = &request.input;
     let part = PartAddress::parse(&input.bucket, &input.key, &input.upload_id, input.part_number)?;
-    let upload = store_body(client, &part.key.path.volume, &request, body);
-    let (e_tag, checksum) = part.commit(client, upload).await?;
+    let (content, checksum) = store_body(client, &part.key.path.volume, &request, body).await?;
+    let e_tag = part.commit(client, content, &checksum).await?;
     let output = UploadPartOutput { e_tag, ..Default::default() };
     Ok(S3Response::with_headers(output, build_checksum_headers(&checksum)))
 }
@@ -160,12 +155,10 @@ pub(crate) async fn copy_part(
             ));
         }
     };
-    let upload = copy_content(client, &file, range, &part.key.path.volume, &request.extensions);
+    let content =
+        copy_content(client, &file, range, &part.key.path.volume, &request.extensions).await?;
     let result = CopyPartResult {
-        e_tag: part
-            .commit(client, upload.map_ok(|content| (content, Checksum::default())))
-            .await?
-            .0,
+        e_tag: part.commit(client, content, &Checksum::default()).await?,
         last_modified: Some(std::time::SystemTime::now().into()),
         ..Default::default()
     };
@@ -212,12 +205,10 @@ fn parse_completed_parts(upload: Option<CompletedMultipartUpload>) -> S3Result<V
 }
 
 /// Returns the number of each of `parts`, and the ETag that the index is to compare.
-async fn list_part_etags(client: &Client, parts: &[NamedPart]) -> Vec<(u32, String)> {
-    let has_checksum = |part: &NamedPart| part.checksum != Checksum::default();
-    let is_compared = parts.iter().any(has_checksum) && has_feature_level_2(client).await;
-    Vec::from_iter(parts.iter().map(|part| match is_compared && has_checksum(part) {
-        true => (part.number, add_fingerprint(&part.md5, &part.checksum)),
-        false => (part.number, part.md5.clone()),
+fn list_part_etags(parts: &[NamedPart]) -> Vec<(u32, String)> {
+    Vec::from_iter(parts.iter().map(|part| match part.checksum == Checksum::default() {
+        true => (part.number, part.md5.clone()),
+        false => (part.number, add_fingerprint(&part.md5, &part.checksum)),
     }))
 }
 
@@ -242,7 +233,7 @@ async fn commit_parts(
     expected_size: Option<i64>,
 ) -> S3Result<()> {
     let (client, key) = (write.client, write.key);
-    let parts = list_part_etags(client, parts).await;
+    let parts = list_part_etags(parts);
     let mut blobs = list_part_blobs(client, key, upload_id).await.map_err(convert_error)?;
     blobs.retain(|(number, _)| parts.binary_search_by_key(number, |part| part.0).is_ok());
     let blobs = Vec::from_iter(blobs.into_iter().map(|(_, blob)| blob));

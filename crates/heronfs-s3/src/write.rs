@@ -13,7 +13,7 @@ use crate::buckets::check_bucket;
 use crate::checksum::build_checksum_headers;
 use crate::conditional_write::{ConditionalWrite, Precondition};
 use crate::conditions::ETagList;
-use crate::directories::{put_marker, remove_marker};
+use crate::directories::put_marker;
 use crate::error::is_missing_object;
 use crate::object::{ObjectKey, build_attributes, check_version_id, get_etag};
 use crate::request_body::store_body;
@@ -55,13 +55,13 @@ async fn remove_object(
     let mut write = ConditionalWrite::new(client, key, precondition);
     loop {
         let condition = write.resolve_condition().await?;
-        let result = if key.is_directory {
-            remove_marker(&mut write, condition).await?
+        // A directory that is no object stays: a mount may have a new file in it.
+        let mode = if key.is_directory {
+            RemoveMode::Marker
         } else {
-            let mode = RemoveMode::Object { is_directory: false };
-            client.remove(&key.path, mode, condition).await.map(drop)
+            RemoveMode::Object { is_directory: false }
         };
-        match result {
+        match client.remove(&key.path, mode, condition).await.map(drop) {
             Ok(()) => return Ok(()),
             Err(error) if !is_missing_object(&error) => write.handle_failure(error).await?,
             Err(_) if condition == Condition::Always => return Ok(()),

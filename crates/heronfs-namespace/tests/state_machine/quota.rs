@@ -56,10 +56,9 @@ fn upload_discards_versions_only_at_its_commit() {
     grow_upload_until_refusal(FeatureLevel::LEVEL_2);
 }
 
-/// Voters of the earlier release apply the same entries.
 #[test]
 #[should_panic(expected = "the reservation discarded versions")]
-fn upload_discards_versions_only_at_its_commit_before_finalization() {
+fn replayed_reservation_of_level_1_discards_versions() {
     grow_upload_until_refusal(FeatureLevel::MIN);
 }
 
@@ -234,27 +233,20 @@ fn pending_upload_costs_other_writes_no_scan_and_its_commit_discards_in_bounded_
 }
 
 #[test]
-fn refused_writes_of_a_batch_share_one_scan_of_the_retained_versions() {
-    for feature_level in [FeatureLevel::MIN, FeatureLevel::LEVEL_2] {
-        let read_count = Arc::new(AtomicU64::new(0));
-        let backend = CountingBackend(InMemoryBackend::new(), read_count.clone());
-        let database = Database::builder().set_cache_size(0).create_with_backend(backend);
-        let mut group = Group::create_volume_in(database.unwrap());
-        group.feature_level = feature_level;
-        group.apply_mutation(Mutation::SetQuota(Some(1))).unwrap();
-        for _ in 0..8 {
-            group.apply_batch(vec![build_commit("empty", Content::default()); MAX_BATCH_LENGTH]);
-        }
-        group.advance_time(MIN_FORCED_RETENTION);
-        let [single_count, batch_count] = [1, 32].map(|batch_length| {
-            let build_write = |_| build_commit("file", build_content(group.begin_upload(), 2));
-            let batch = Vec::from_iter((0..batch_length).map(build_write));
-            read_count.store(0, Ordering::Relaxed);
-            group.apply_batch(batch).into_iter().for_each(assert_over_quota);
-            read_count.load(Ordering::Relaxed)
-        });
-        // A scan of the versions takes thousands of reads. Level 2 needs none.
-        let limit_count = if feature_level == FeatureLevel::MIN { 3 * single_count } else { 4000 };
-        assert!(batch_count < limit_count, "{batch_count} reads, and {single_count} for one");
+fn refused_writes_scan_no_retained_versions() {
+    let read_count = Arc::new(AtomicU64::new(0));
+    let backend = CountingBackend(InMemoryBackend::new(), read_count.clone());
+    let database = Database::builder().set_cache_size(0).create_with_backend(backend);
+    let mut group = Group::create_volume_in(database.unwrap());
+    group.apply_mutation(Mutation::SetQuota(Some(1))).unwrap();
+    for _ in 0..8 {
+        group.apply_batch(vec![build_commit("empty", Content::default()); MAX_BATCH_LENGTH]);
     }
+    group.advance_time(MIN_FORCED_RETENTION);
+    let build_write = |_| build_commit("file", build_content(group.begin_upload(), 2));
+    let batch = Vec::from_iter((0..32).map(build_write));
+    read_count.store(0, Ordering::Relaxed);
+    group.apply_batch(batch).into_iter().for_each(assert_over_quota);
+    // One scan of the versions takes thousands of reads.
+    assert!(read_count.load(Ordering::Relaxed) < 4000, "{read_count:?} reads");
 }

@@ -35,19 +35,6 @@ pub(crate) fn compute_last_modified<'a>(
     parents.into_iter().filter_map(Entry::moved).fold(content_time, UnixTime::max)
 }
 
-/// Feature level 1 does not record whether the last change of `file` was a rename or one of its
-/// attributes. A rename changes `parent` too, so a later change was none. In that case this returns
-/// the latest time at which `file` can have got its content or its name.
-fn find_time_before_attribute_change(file: &Entry, parent: &Entry) -> Option<UnixTime> {
-    let is_attribute_change = file.is_file() && file.content_changed() > parent.changed();
-    // A node gets its name at its first commit or later, so an earlier time of `parent` was set back.
-    let is_set_back =
-        file.node_id().first_version() == file.version && parent.modified < file.created;
-    let renamed =
-        if is_set_back { parent.changed() } else { parent.modified.min(parent.changed()) };
-    is_attribute_change.then(|| file.created.max(renamed))
-}
-
 /// The directories that one request has read.
 ///
 /// A directory that is read after an entry can be another that has taken its path since, and whose
@@ -75,17 +62,10 @@ impl KnownDirectories {
         Ok(())
     }
 
-    /// Returns when `entry` at `path` got its content, its headers or its name.
-    fn get_content_time(&self, path: &VolumePath, entry: &Entry) -> UnixTime {
-        let parent = path.parent().and_then(|parent| self.0.get(&parent));
-        let time = parent.and_then(|parent| find_time_before_attribute_change(entry, parent));
-        time.unwrap_or(entry.content_changed())
-    }
-
     /// Returns the `LastModified` of `entry` at `path`.
     pub fn get_last_modified(&self, path: &VolumePath, entry: &Entry) -> UnixTime {
         let parents = list_parents(path).filter_map(|parent| self.0.get(&parent));
-        compute_last_modified(self.get_content_time(path, entry), parents)
+        compute_last_modified(entry.content_changed(), parents)
     }
 }
 
@@ -105,7 +85,7 @@ pub(crate) async fn fetch_modified_second(
     let (mut directories, parent) = (KnownDirectories::default(), path.path.parent());
     directories.fetch_ancestry(client, &path.with_path(parent.unwrap_or(VolumePath::ROOT))).await?;
     let mut time = directories.get_last_modified(&path.path, entry);
-    let content_time = directories.get_content_time(&path.path, entry);
+    let content_time = entry.content_changed();
     // The rename of a parent dates `entry` only if that is still at `path` afterwards.
     if time > content_time
         && find_entry(client, path).await?.is_none_or(|current| current.version != entry.version)
