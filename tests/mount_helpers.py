@@ -173,11 +173,11 @@ def wait_for_request(process: subprocess.Popen) -> None:
 
 
 def list_spool_paths(daemon: subprocess.Popen, cache_directory: Path) -> list[Path]:
-    """Return the links in `/proc` to the unnamed files of `daemon` in `cache_directory`."""
+    """Return the links in `/proc` to the spool files of `daemon` in `cache_directory`."""
     spool_paths = []
     for link in Path(f"/proc/{daemon.pid}/fd").iterdir():
         with suppress(FileNotFoundError):
-            if os.readlink(link).startswith(f"{cache_directory}/#"):
+            if Path(os.readlink(link)).match(f"{cache_directory}/heronfs-spool-*/*.data"):
                 spool_paths.append(link)
     return spool_paths
 

@@ -121,7 +121,7 @@ def test_cut_off_mount_fails_within_the_timeout_and_recovers(prefix, tmp_path):
         mapper = ByteReader(directory / "file", "mmap")
         assert mapper.read_byte() == "c"
         writer = os.open(directory / "new", os.O_WRONLY | os.O_CREAT)
-        os.write(writer, b"never acknowledged")
+        os.write(writer, b"queued")
 
         with pause_processes(cluster.list_peer_process_ids()):
             time.sleep(LEASE_BOUND_S + 2)
@@ -141,7 +141,7 @@ def test_cut_off_mount_fails_within_the_timeout_and_recovers(prefix, tmp_path):
 
         wait_until(lambda: os.access(directory / "file", os.F_OK), "the mount to recover")
         assert os.pread(reader, 7, 0) == b"content"
-        assert os.listdir(directory.path) == ["file"]
+        assert os.listdir(directory.path) == ["file", "new"]
         os.close(reader)
 
 
@@ -298,12 +298,12 @@ def test_credential_of_another_cluster_is_refused_before_mounting(cluster, tmp_p
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="a mount namespace needs root")
 def test_default_recovery_directory_is_not_in_tmpdir(cluster, tmp_path):
-    for name in "var_tmp", "job":
+    for name in "var_tmp", "job", "mount":
         (tmp_path / name).mkdir()
     environment = cluster.environment | {"TMPDIR": str(tmp_path / "job")}
     del environment["HERONFS_CACHE_DIR"]
-    # The daemon creates the recovery directory before it finds that the mount point is missing.
-    script = 'mount --bind var_tmp /var/tmp && ! "$0" mount missing'
+    script = """mount --bind var_tmp /var/tmp || exit
+        "$0" mount mount & until test -d mount/data; do sleep 0.1; done; kill $!; wait $!"""
     argv = ["unshare", "--mount", "sh", "-c", script, BINARY]
     subprocess.run(argv, cwd=tmp_path, env=environment, check=True, timeout=TIMEOUT_S)
     assert os.listdir(tmp_path / "job") == []

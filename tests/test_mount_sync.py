@@ -74,13 +74,12 @@ def test_sync_reports_a_failure_after_the_eviction_of_its_inode(mount, prefix):
 
 
 @pytest.mark.parametrize("action", ["sync", "rename", "unlink"])
-def test_open_file_is_not_hidden_by_a_remote_append(directory, second_directory, action):
+def test_open_file_is_not_hidden_by_a_remote_replacement(directory, second_directory, action):
     directory.write_remote("file", b"old")
     with LockProcess() as writer:
         descriptor = writer.open_file(directory / "file", os.O_WRONLY | os.O_TRUNC)
         assert writer.run_call("write", descriptor, b"new") == 3
-        with open(second_directory / "file", "ab") as appender:
-            appender.write(b" remote")
+        (second_directory / "file").write_bytes(b"remote")
         if action == "sync":
             sync_path(directory / "file")
             assert directory.read_remote("file") == b"new"

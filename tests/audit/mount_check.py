@@ -7,7 +7,9 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from audit.cluster import Record
+from audit.mount_history import MOUNT_GROUP_IDS
 from audit.mount_jobs import ID_PREFIX, INITIAL_STATE, JOB_NAMES, LOG_NAME
+from audit.queue_jobs import BATCH_JOB_NAMES, check_closed_files, check_open_files
 
 # The kind of a violation, and its details.
 Violation = tuple[str, str]
@@ -104,6 +106,24 @@ def load_records(path: Path) -> list[Record]:
     return [json.loads(line) for line in path.read_text().splitlines()]
 
 
+def check_batch_jobs(directory: Path) -> Iterator[Violation]:
+    """Check the promises of the commit queue for the history in `directory`."""
+    listing, kills = (load_records(directory / f"{it}.jsonl") for it in ("listing", "kills"))
+    for name, mount in zip(BATCH_JOB_NAMES, MOUNT_GROUP_IDS, strict=True):
+        records, final = load_records(directory / f"{name}.jsonl"), directory / "final" / name
+        files = {path.name: path.read_bytes() for path in final.iterdir() if path.is_file()}
+        entries = (it for it in listing if it["path"].startswith(f"/data/{name}/"))
+        versions = {Path(entry["path"]).name: int(entry["version"]) for entry in entries}
+        yield from check_closed_files(name, records, files, versions)
+        paths = [*final.glob("open-*"), *directory.glob("heronfs-recovery-*/*-open-*")]
+        kill_times = [kill["time"] for kill in kills if kill["mount"] == mount]
+        yield from check_open_files(
+            name, records, kill_times, b"".join(map(Path.read_bytes, paths))
+        )
+        results = Counter(it["error"] or "succeeded" for it in records if it["kind"] == "close")
+        print(f"{name}: results of close {dict(results)}")
+
+
 def print_mount_report(directory: Path) -> int:
     """Check the history in `directory`, and return the number of violations."""
     records = [it for name in JOB_NAMES for it in load_records(directory / f"{name}.jsonl")]
@@ -112,6 +132,7 @@ def print_mount_report(directory: Path) -> int:
     for (kind, outcome), count in sorted(outcomes.items()):
         print(f"{count:7} {kind} {outcome}")
     violations = list(check_history(records, directory / "final", faults[0]["start"]))
+    violations += check_batch_jobs(directory)
     if not outcomes["append", "succeeded"]:
         violations.append(("no progress", "no append was acknowledged"))
     counts = Counter[str]()

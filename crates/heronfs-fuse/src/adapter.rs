@@ -135,6 +135,7 @@ impl Filesystem for Dispatcher {
         let (name, mode) = (convert_name(request, parent, name), convert_mode(mode));
         self.dispatch_change(request, reply, [name.build_target()], async move |fs| {
             fs.require_creation_access(&name).await?;
+            fs.wait_for_earlier_data(name.parent).await?;
             fs.create_empty_file(name, mode).await
         });
     }
@@ -153,6 +154,7 @@ impl Filesystem for Dispatcher {
         let (name, mode) = (convert_name(request, parent, name), convert_mode(mode));
         self.dispatch_change(request, reply, [name.build_target()], async move |fs| {
             fs.require_creation_access(&name).await?;
+            fs.wait_for_earlier_data(name.parent).await?;
             fs.create_directory(name, mode).await
         });
     }
@@ -170,6 +172,7 @@ impl Filesystem for Dispatcher {
         let (name, target) = (convert_name(request, parent, name), target.to_owned());
         self.dispatch_change(request, reply, [name.build_target()], async move |fs| {
             fs.require_creation_access(&name).await?;
+            fs.wait_for_earlier_data(name.parent).await?;
             fs.create_symlink(name, &target).await
         });
     }
@@ -178,6 +181,7 @@ impl Filesystem for Dispatcher {
         let (name, mode) = (convert_name(request, parent, name), RemoveMode::File);
         self.dispatch_change(request, reply, [name.build_target()], async move |fs| {
             fs.require_removal_access(&name).await?;
+            fs.wait_for_earlier_data(name.parent).await?;
             fs.remove_entry(name, mode).await.inspect(|()| fs.record_entry_change(parent.0))
         });
     }
@@ -186,6 +190,7 @@ impl Filesystem for Dispatcher {
         let (name, mode) = (convert_name(request, parent, name), RemoveMode::EmptyDirectory);
         self.dispatch_change(request, reply, [name.build_target()], async move |fs| {
             fs.require_removal_access(&name).await?;
+            fs.wait_for_earlier_data(name.parent).await?;
             fs.remove_entry(name, mode).await.inspect(|()| fs.record_entry_change(parent.0))
         });
     }
@@ -206,6 +211,7 @@ impl Filesystem for Dispatcher {
         let targets = [source.build_target(), destination.build_target()];
         self.dispatch_change(request, reply, targets, async move |fs| {
             fs.require_rename_access(&source, &destination).await?;
+            fs.wait_for_earlier_data(source.parent).await?;
             fs.rename_entry(source, destination, flags).await
         });
     }
@@ -226,6 +232,7 @@ impl Filesystem for Dispatcher {
         let (name, mode) = (convert_name(request, parent, name), convert_mode(mode));
         self.dispatch_change(request, reply, [name.build_target()], async move |fs| {
             fs.require_creation_access(&name).await?;
+            fs.wait_for_earlier_data(name.parent).await?;
             let result = fs.create_file(name, mode, convert_flags(flags)).await;
             result.inspect(|_| fs.record_entry_change(parent.0))
         });
@@ -468,6 +475,10 @@ impl Filesystem for Dispatcher {
     /// Every change of a directory is acknowledged before its system call returns.
     fn fsyncdir(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
         reply.ok();
+    }
+
+    fn syncfs(&self, request: &Request, _: INodeNo, reply: ReplyEmpty) {
+        self.dispatch_query(request, reply, async move |fs| fs.sync_file_system().await);
     }
 
     fn access(&self, request: &Request, inode: INodeNo, mask: AccessFlags, reply: ReplyEmpty) {

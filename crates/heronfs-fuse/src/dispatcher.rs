@@ -42,6 +42,8 @@ struct InterruptPolicy {
     interruption: Option<Interruption>,
     /// After `EINTR`, the operation must still end before its caller's locks pass to another holder.
     precedes_releases: bool,
+    /// After `EINTR`, the operation must still end before the mount's later changes.
+    precedes_changes: bool,
     targets: Vec<ChangeTarget>,
     /// Dropped after the reply.
     registration: Option<DropGuard>,
@@ -53,6 +55,7 @@ impl From<&'static [Signal]> for InterruptPolicy {
             signals: Some(signals),
             interruption: None,
             precedes_releases: false,
+            precedes_changes: false,
             targets: Vec::new(),
             registration: None,
         }
@@ -136,7 +139,8 @@ impl Dispatcher {
         reply: impl Reply<T>,
         operation: impl FnOnce(Arc<FileSystem>) -> F,
     ) {
-        self.dispatch(request, reply, CHANGE_SIGNALS.into(), operation);
+        let policy = InterruptPolicy { precedes_changes: true, ..CHANGE_SIGNALS.into() };
+        self.dispatch(request, reply, policy, operation);
     }
 
     /// Runs `operation`, which loads pages through `handle_id`. `EINTR` would become `SIGBUS`.
@@ -195,8 +199,8 @@ impl Dispatcher {
         let (request_id, thread_id) = (request.request_id().0, request.pid());
         let (interrupts, file_system) = (self.interrupts.clone(), self.file_system.clone());
         let interrupt = interrupts.lock().entry(request_id).or_default().clone();
-        let (precedes_releases, registration) =
-            (policy.precedes_releases, policy.registration.take());
+        let (precedes_releases, precedes_changes, registration) =
+            (policy.precedes_releases, policy.precedes_changes, policy.registration.take());
         let targets = std::mem::take(&mut policy.targets);
         self.runtime.spawn(async move {
             tokio::select! {
@@ -205,6 +209,7 @@ impl Dispatcher {
                 () = policy.wait_for_signal(thread_id, &interrupt) => {
                     let _change_guard = precedes_releases
                         .then(|| file_system.interrupted_changes.register_operation(BootTime::now()));
+                    let _close_guard = precedes_changes.then(|| file_system.register_interrupted_close());
                     let register = |it| file_system.interrupted_targets.register_operation(it);
                     let _target_guards = Vec::from_iter(targets.into_iter().map(register));
                     reply.send_result(Err(Errno::EINTR));

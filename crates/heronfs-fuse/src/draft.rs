@@ -7,6 +7,7 @@ use heronfs_client::DirectoryReservation;
 use heronfs_proto::BootTime;
 use heronfs_proto::index::UnixTime;
 use rustix::fs::OFlags;
+use serde::{Deserialize, Serialize};
 
 use crate::processes::{Opener, read_process_id};
 
@@ -15,7 +16,7 @@ const MAX_WRITER_COUNT: usize = 64;
 
 /// How a draft depends on its base, which decides what a concurrent commit does to it. A change
 /// can only raise it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum DraftKind {
     /// It has only `O_APPEND` writes, so it can follow any version.
     #[default]
@@ -45,6 +46,8 @@ pub(crate) struct Draft {
     pub has_outlasted_lock: bool,
     /// It has changes other than a creation or a truncation by `open`.
     pub has_writes: bool,
+    /// Since its truncation, it has had a change other than an `O_APPEND` write.
+    pub has_positioned_writes: bool,
     /// The kernel named no process for one of them, as for a mapping or `ftruncate`.
     pub has_anonymous_writes: bool,
     /// A system call made one of them, so the `close` of its process will commit it.

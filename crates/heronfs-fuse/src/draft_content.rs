@@ -8,21 +8,25 @@
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
 use heronfs_client::{
-    Client, Entry, Error, ErrorKind, File, Name, OpenOptions, RemotePath, Result, Splice,
-    StoredContent, Upload, VersionId,
+    Attributes, Client, Condition, Entry, Error, ErrorKind, File, Name, OpenOptions, RemotePath,
+    Result, Splice, StoredContent, Upload, VersionId, WriteOptions,
 };
-use heronfs_proto::BLOCK_BYTES;
+use heronfs_proto::index::{IndexError, Query};
+use heronfs_proto::{BLOCK_BYTES, BootTime};
+use parking_lot::Mutex;
 use rangemap::RangeSet;
 use tokio::sync::OnceCell;
-use tokio::task::spawn_blocking;
+use tokio::task::block_in_place;
 
-use crate::spool::{Spool, SpoolDirectory};
+use crate::operations::build_placeholder;
+use crate::queue::description::{ContentLayout, DraftDescription};
+use crate::spool::Spool;
+use crate::spool_directory::{DraftRecord, SpoolDirectory};
 
 /// The size of the pieces in which a commit reads the draft.
 const PIECE_BYTES: u64 = 1 << 20;
@@ -32,6 +36,20 @@ const MAX_STREAMED_GAP_BYTES: u64 = 64 << 10;
 const MAX_RECOVERED_BASE_BYTES: u64 = 64 << 20;
 /// The time for each piece of that base. The cluster may be the reason for the failure.
 const RECOVERY_READ_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// An upload is repeated only if the index answers within this time.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Returns whether a replacement of `known` by `O_TRUNC` may also replace the later version `current`.
+/// That of another whole file loses to the last commit, but an append or an edit must not be erased.
+pub(crate) fn can_replace(known: &Entry, current: &Entry) -> bool {
+    let is_appended = known.size > 0 && current.extends(known);
+    let is_whole_file = current.blake3.is_some() || current.etag.is_some();
+    match is_appended {
+        true => current.size == known.size,
+        false => is_whole_file || current.size == 0 || !current.is_file(),
+    }
+}
 
 /// Opens `version`, which may be current or retained.
 pub(crate) async fn open_version(
@@ -84,6 +102,27 @@ struct StreamedPrefix {
     changed_ranges: RangeSet<u64>,
 }
 
+/// What a checkpoint needs of a draft's content, whose lock an upload can hold for long.
+pub(crate) struct SharedLayout {
+    pub record: Arc<DraftRecord>,
+    ranges: Mutex<RangeSet<u64>>,
+    /// The version and the length of [`Base`].
+    base: Mutex<(VersionId, u64)>,
+    /// The last checkpoint has the changes before this time.
+    pub checkpointed_at: Mutex<BootTime>,
+}
+
+impl SharedLayout {
+    /// Returns the layout of the first `length` bytes, without checksums.
+    pub(crate) fn get_layout(&self, length: u64) -> ContentLayout {
+        let (mut ranges, (base_version, base_length)) =
+            (self.ranges.lock().clone(), *self.base.lock());
+        ranges.remove(length..u64::MAX);
+        let (ranges, base_length) = (ranges.into_iter().collect(), base_length.min(length));
+        ContentLayout { ranges, base_version, base_length, checksums: None }
+    }
+}
+
 pub(crate) struct DraftContent {
     client: Client,
     volume: Name,
@@ -91,6 +130,9 @@ pub(crate) struct DraftContent {
     base: Base,
     spool: Spool,
     prefix: Option<StreamedPrefix>,
+    pub shared: Arc<SharedLayout>,
+    /// Since its truncation, the inode has moved to this version, which the draft must not replace.
+    pub hidden_version: Option<VersionId>,
 }
 
 impl DraftContent {
@@ -100,14 +142,59 @@ impl DraftContent {
         spool_directory: Arc<SpoolDirectory>,
         entry: Entry,
     ) -> Self {
+        Self::from_parts(client, volume, Spool::new(spool_directory), entry)
+    }
+
+    fn from_parts(client: Client, volume: Name, spool: Spool, entry: Entry) -> Self {
+        let shared = Arc::new(SharedLayout {
+            record: spool.record.clone(),
+            ranges: Mutex::default(),
+            base: (entry.version, entry.size).into(),
+            checkpointed_at: BootTime::ZERO.into(),
+        });
         let base = Base { length: entry.size, entry, file: OnceCell::new() };
-        Self { client, volume, base, spool: Spool::new(spool_directory), prefix: None }
+        Self { client, volume, base, spool, prefix: None, shared, hidden_version: None }
+    }
+
+    /// Returns the content that has `description`. Its upload needs [`Self::load_base_entry`].
+    pub(crate) fn from_spool(client: Client, spool: Spool, description: &DraftDescription) -> Self {
+        let ContentLayout { base_version: version, base_length: size, .. } = description.layout;
+        let entry = Entry { version, size, ..build_placeholder(0) };
+        Self::from_parts(client, description.target.volume.clone(), spool, entry)
+    }
+
+    /// Fetches the entry of the base, if that supplies any byte.
+    pub(crate) async fn load_base_entry(&mut self) -> Result<()> {
+        if self.spool.list_gaps(0..self.base.length).is_empty() {
+            self.base.length = 0;
+        } else {
+            self.base.entry = self.open_base().await?.entry().clone();
+        }
+        Ok(())
+    }
+
+    pub(crate) fn get_record(&self) -> &Arc<DraftRecord> {
+        &self.spool.record
+    }
+
+    /// Returns the layout of the `length` bytes of a draft that no longer changes.
+    pub(crate) fn get_final_layout(&self, length: u64) -> ContentLayout {
+        let checksums = Some(self.spool.get_checksums().clone());
+        ContentLayout { checksums, ..self.shared.get_layout(length) }
+    }
+
+    fn share_base(&self) {
+        *self.shared.base.lock() = (self.base.entry.version, self.base.length);
     }
 
     /// If the base is `version`, continues from `successor`, which starts with the same bytes.
     pub(crate) fn replace_base(&mut self, version: VersionId, successor: &Entry) {
         if self.base.entry.version == version {
+            if self.get_spooled_bytes() > 0 && !can_replace(&self.base.entry, successor) {
+                self.hidden_version = Some(successor.version);
+            }
             (self.base.entry, self.base.file) = (successor.clone(), OnceCell::new());
+            self.share_base();
         }
     }
 
@@ -133,6 +220,7 @@ impl DraftContent {
         if is_continued {
             self.base.length = range.end;
         }
+        self.share_base();
         is_continued
     }
 
@@ -156,7 +244,7 @@ impl DraftContent {
     }
 
     /// Returns whether the next [`Self::store_content`] may rely on chunks that were sent earlier.
-    pub(crate) fn has_streamed_chunks(&self) -> bool {
+    fn has_streamed_chunks(&self) -> bool {
         self.get_streamed_length() >= self.get_chunk_bytes()
     }
 
@@ -173,16 +261,6 @@ impl DraftContent {
         Ok(buffer.into())
     }
 
-    /// Returns a function that reads ranges of the bytes that follow the base, numbered from 0.
-    pub(crate) fn build_append_reader(&self) -> impl Fn(Range<u64>) -> Result<Bytes> + Sync {
-        let (spool, base_length) = (&self.spool, self.base.length);
-        move |range| {
-            let mut buffer = vec![0; (range.end - range.start) as usize];
-            spool.read_at(base_length + range.start, &mut buffer).map_err(describe_read_error)?;
-            Ok(buffer.into())
-        }
-    }
-
     async fn open_base(&self) -> Result<&File> {
         let open = || open_version(&self.client, &self.volume, self.base.entry.version);
         self.base.file.get_or_try_init(open).await
@@ -196,8 +274,11 @@ impl DraftContent {
 
     /// Stores `data`, which is not empty, in the spool.
     pub(crate) fn write_at(&mut self, offset: u64, data: &[u8]) -> io::Result<()> {
-        self.record_change(offset..offset + data.len() as u64);
-        self.spool.write_at(offset, data)
+        let range = offset..offset + data.len() as u64;
+        self.record_change(range.clone());
+        self.spool.write_at(offset, data)?;
+        self.shared.ranges.lock().insert(range);
+        Ok(())
     }
 
     /// Follows [`Self::write_at`], and uploads `data` if it continues the streamed prefix. An outage
@@ -233,11 +314,100 @@ impl DraftContent {
         self.prefix.take_if(|_| length == 0);
         self.record_change(length..u64::MAX);
         self.base.length = self.base.length.min(length);
+        self.hidden_version.take_if(|_| length == 0);
+        self.shared.ranges.lock().remove(length..u64::MAX);
+        self.share_base();
         Ok(())
     }
 
+    /// Uploads the first `length` bytes, and passes them to `commit`. It does so a second time if the
+    /// first upload has expired, or if its streamed or shared chunks have lost their holders meanwhile.
+    pub(crate) async fn upload_and_commit<Commit: Future<Output = Result<Entry>>>(
+        &mut self,
+        length: u64,
+        commit: impl Fn(StoredContent) -> Commit,
+    ) -> Result<Entry> {
+        let mut unconfirmed_since = None;
+        loop {
+            let has_streamed_chunks = self.has_streamed_chunks();
+            let result = match self.store_content(length).await {
+                Ok(stored) => commit(stored).await,
+                Err(error) => Err(error),
+            };
+            let is_retriable = match &result {
+                Err(Error::UploadExpired(_)) => true,
+                Err(Error::SpliceUnconfirmed(_)) => {
+                    let now = BootTime::now();
+                    now - *unconfirmed_since.get_or_insert(now) < self.client.timeout()
+                }
+                Err(Error::Unavailable(_)) if has_streamed_chunks => {
+                    let client = self.client.with_timeout(PROBE_TIMEOUT);
+                    client.query(&self.volume, Query::GetSequence).await.is_ok()
+                }
+                _ => false,
+            };
+            if !is_retriable {
+                return result;
+            }
+        }
+    }
+
+    /// Commits the bytes that follow the base behind the current version of `path`.
+    pub(crate) async fn append_to_file(
+        &self,
+        client: &Client,
+        path: &RemotePath,
+        attributes: Attributes,
+    ) -> Result<Entry> {
+        let read_range = |range: Range<u64>| {
+            let mut buffer = vec![0; (range.end - range.start) as usize];
+            let result = self.spool.read_at(self.base.length + range.start, &mut buffer);
+            std::future::ready(result.map(|_| buffer.into()).map_err(describe_read_error))
+        };
+        client.append(path, self.get_spooled_bytes(), read_range, attributes).await
+    }
+
+    /// Commits this truncation of `known`, which only appends have followed, as the bytes that other
+    /// clients have appended to `known` and then its own. Any other change of `path` is a conflict.
+    pub(crate) async fn append_behind_appends(
+        &self,
+        client: &Client,
+        path: &RemotePath,
+        known: &Entry,
+        attributes: Attributes,
+    ) -> Result<Entry> {
+        let deadline = BootTime::now() + client.timeout();
+        loop {
+            let file = client.open(path, OpenOptions::default()).await?;
+            let (path, current) = (file.node_path(), file.entry());
+            if known.size == 0 {
+                return self.append_to_file(client, &path, attributes).await;
+            }
+            if !current.extends(known) || BootTime::now() > deadline {
+                return Err(Error::Stale { path: path.to_string(), version: known.version });
+            }
+            let (mut upload, length) =
+                (client.start_upload(&self.volume, 0), self.get_spooled_bytes());
+            let mut appended = file.allow_retained().read_range(known.size..current.size);
+            while let Some(piece) = appended.next().await? {
+                upload.write(&piece).await?;
+            }
+            for piece in split_range(0..length) {
+                upload.write(&self.read_range(piece).await?).await?;
+            }
+            let mut stored = upload.finish().await?;
+            stored.is_whole_file = false;
+            let (condition, attributes) = (Condition::Version(current.version), attributes.clone());
+            let options = WriteOptions { condition, attributes, ..WriteOptions::default() };
+            match client.commit(&path, stored, options).await {
+                Err(Error::Index(IndexError::VersionMismatch { .. })) => {}
+                result => return result,
+            }
+        }
+    }
+
     /// Uploads what the peers lack of the first `length` bytes. A second call starts a new upload.
-    pub(crate) async fn store_content(&mut self, length: u64) -> Result<StoredContent> {
+    async fn store_content(&mut self, length: u64) -> Result<StoredContent> {
         let splice = self.prepare_splice(length).await;
         let remainder = self.get_streamed_length()..length;
         let ranges = match &splice {
@@ -327,33 +497,32 @@ impl DraftContent {
         }
     }
 
-    /// Moves the content, of `length` bytes, to a recovery file that is named after `name`. The
-    /// writes are saved first. The unchanged bytes follow if they take at most half of the free space.
+    /// Moves the content, which has `description`, to a recovery file, and logs `reason`. The writes are
+    /// saved first. The unchanged bytes follow if they take at most half of the free space.
     pub(crate) async fn save_for_recovery(
-        mut self,
-        name: String,
-        length: u64,
-    ) -> io::Result<PathBuf> {
-        let (directory, gaps) =
-            (self.spool.directory.clone(), self.spool.list_gaps(0..self.base.length));
-        let spool = std::mem::replace(&mut self.spool, Spool::new(directory.clone()));
-        let is_complete = gaps.is_empty();
-        let save_spool = move || spool.save_for_recovery(&name, length, is_complete);
-        let (path, is_intact) = spawn_blocking(save_spool).await??;
+        &self,
+        description: &DraftDescription,
+        reason: &str,
+    ) -> io::Result<()> {
+        let saved = block_in_place(|| self.spool.save_for_recovery(description, reason))?;
+        let Some((path, is_intact)) = saved else {
+            tracing::error!(path = description.display_path, error = %reason, "cannot commit a file");
+            return Ok(());
+        };
+        let (directory, gaps) = (&self.spool.directory, self.spool.list_gaps(0..self.base.length));
         let gap_bytes = gaps.iter().map(|gap| gap.end - gap.start).sum::<u64>();
+        // Until the spool is dropped, its bytes are charged twice.
+        let free_bytes = directory.measure_free_bytes(self.get_spooled_bytes());
         if is_intact
-            && !is_complete
+            && !gaps.is_empty()
             && self.base.length <= MAX_RECOVERED_BASE_BYTES
-            && gap_bytes <= directory.measure_free_bytes() / 2
+            && gap_bytes <= free_bytes / 2
             && let Ok(file) = std::fs::File::options().write(true).open(&path)
         {
-            let (is_filled, path) = (self.copy_base(&gaps, &file).await.is_some(), path.clone());
-            spawn_blocking(move || {
-                directory.recovery.finish_filling(&path, &file, &gaps, is_filled)
-            })
-            .await?;
+            let is_filled = self.copy_base(&gaps, &file).await.is_some();
+            block_in_place(|| directory.recovery.finish_filling(&path, &file, &gaps, is_filled));
         }
-        Ok(path)
+        Ok(())
     }
 
     async fn copy_base(&self, ranges: &[Range<u64>], destination: &std::fs::File) -> Option<()> {

@@ -316,6 +316,9 @@ impl InodeState {
             .get_or_insert_with(|| Draft { started_at: BootTime::now(), ..Draft::default() });
         (draft.kind, draft.length, draft.modified) =
             (draft.kind.max(kind), length, UnixTime::now());
+        if kind != DraftKind::Append {
+            draft.has_positioned_writes = kind == DraftKind::Edit;
+        }
         (draft.changed_at, draft.is_time_set) = (BootTime::now(), false);
         draft
     }

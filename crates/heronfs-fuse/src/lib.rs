@@ -23,7 +23,9 @@ mod mount_point;
 mod open_inodes;
 mod operations;
 mod page_readers;
+mod private_directory;
 mod processes;
+mod queue;
 mod ranges;
 mod read_destination;
 mod recovery;
@@ -31,6 +33,7 @@ mod replies;
 mod running_operations;
 mod session_threads;
 mod spool;
+mod spool_directory;
 mod sync_errors;
 mod system_calls;
 mod thread_lookups;
@@ -52,7 +55,8 @@ use crate::busy_poll::BusyPoller;
 use crate::dispatcher::Dispatcher;
 use crate::mount_point::FreeMountPoint;
 use crate::operations::FileSystem;
-use crate::spool::SpoolDirectory;
+pub use crate::recovery::commands::{UnsavedFile, UnsavedFiles};
+use crate::spool_directory::{Owner, SpoolDirectory};
 use crate::unmount_watch::UnmountWatch;
 pub use crate::watchdog::run_watchdog;
 use crate::watchdog::{Watchdog, supervise_watchdog};
@@ -73,7 +77,7 @@ const CONGESTION_THRESHOLD: u16 = 48;
 /// The settings of a mount.
 #[derive(Clone, Debug)]
 pub struct MountOptions {
-    /// The directory for the unnamed files that hold uncommitted writes, and for the recovery
+    /// The directory for the files that hold uncommitted writes, and for the recovery
     /// directory.
     pub spool_directory: PathBuf,
     /// The bound on the total size of those files and of the recovery files.
@@ -89,8 +93,8 @@ pub struct MountOptions {
 /// Mounts the cluster of `client` at `mount_point`, and serves it until `shutdown` completes or
 /// another program unmounts it. `on_ready` runs once the mount is usable.
 ///
-/// Writes to files that are still open at the end go to the recovery directory. This needs a
-/// multi-threaded tokio runtime.
+/// Writes to files that are still open at the end go to the recovery directory, and queued commits are
+/// left to the next mount. This needs a multi-threaded tokio runtime.
 pub async fn serve_mount(
     client: Client,
     mount_point: &Path,
@@ -100,8 +104,10 @@ pub async fn serve_mount(
 ) -> io::Result<()> {
     let free_mount_point = FreeMountPoint::acquire(mount_point)?;
     let spool_limit_bytes = options.spool_limit_bytes.max(MIN_SPOOL_LIMIT_BYTES);
-    let spool_directory = SpoolDirectory::open(&options.spool_directory, spool_limit_bytes)?;
     let (absolute_path, watchdog) = (free_mount_point.absolute_path.clone(), Watchdog::new()?);
+    let owner = Owner::from_client(&client);
+    let spool_directory =
+        SpoolDirectory::open(&options.spool_directory, spool_limit_bytes, owner, &absolute_path)?;
     let file_system =
         Arc::new(FileSystem::new(client, absolute_path.clone(), spool_directory, watchdog));
     let poller = Arc::new(BusyPoller::default());
@@ -125,6 +131,9 @@ pub async fn serve_mount(
     let unmount_watch = UnmountWatch::new(absolute_path, session.as_fd())?;
     let unmount_watch = file_system.unmount_watch.get_or_init(|| unmount_watch);
     let mut unmounter = session.unmount_callable();
+    if !options.is_read_only {
+        file_system.start_queue();
+    }
     // Not a blocking task: the session of a detached mount lasts until its last file is closed,
     // and the runtime would wait for that.
     let (end_sender, session_end) = oneshot::channel();
@@ -186,6 +195,8 @@ fn configure_kernel(config: &mut KernelConfig) {
             );
         }
     }
+    // Only recent kernels offer it, and only to root.
+    let _ = config.add_capabilities(InitFlags::FUSE_HAS_SYNCFS);
     let _ = config.set_max_write(adapter::MAX_WRITE_BYTES);
     let _ = config.set_max_background(MAX_BACKGROUND_REQUESTS);
     let _ = config.set_congestion_threshold(CONGESTION_THRESHOLD);

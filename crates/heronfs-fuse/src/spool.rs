@@ -1,21 +1,22 @@
-//! The local copy of uncommitted writes: a sparse, unnamed file within a shared size limit.
+//! The local copy of uncommitted writes: a sparse file within a shared size limit.
 //!
 //! Each read is checked against checksums in memory. Linux reports a failed writeback only to `fsync`,
 //! and afterwards returns whatever the disk has.
 
 use std::collections::BTreeMap;
-use std::fs::{DirBuilder, File};
+use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::{DirBuilderExt, FileExt};
-use std::path::{Path, PathBuf};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use rangemap::RangeSet;
 
+use crate::queue::description::{ContentLayout, DraftDescription};
+use crate::queue::record::Part;
 use crate::ranges::{intersect_ranges, locate_range};
-use crate::recovery::RecoveryDirectory;
+use crate::spool_directory::{DraftRecord, SpoolDirectory};
 
 /// Each separate range is charged this much beyond its length, for its partly used disk block.
 /// The size limit therefore also bounds the number of ranges in memory.
@@ -24,44 +25,16 @@ pub(crate) const RANGE_OVERHEAD_BYTES: u64 = 4096;
 /// The size of the blocks that have a checksum. A write to a part of one reads the rest.
 const CHECKED_BLOCK_BYTES: u64 = 16 << 10;
 
-/// The location and the size limit of all spools of a mount.
-#[derive(Debug)]
-pub(crate) struct SpoolDirectory {
-    path: PathBuf,
-    limit_bytes: u64,
-    charged_bytes: AtomicU64,
-    /// Its files count against `limit_bytes`.
-    pub recovery: RecoveryDirectory,
-}
-
-impl SpoolDirectory {
-    /// Creates the directory if necessary, and checks that it is writable.
-    pub(crate) fn open(path: &Path, limit_bytes: u64) -> io::Result<Arc<Self>> {
-        let creation = DirBuilder::new().recursive(true).mode(0o700).create(path);
-        creation.and_then(|()| tempfile::tempfile_in(path)).map_err(|error| {
-            io::Error::new(error.kind(), format!("cannot use spool directory {path:?}: {error}"))
-        })?;
-        let recovery = RecoveryDirectory::open(path)?;
-        Ok(Arc::new(Self { path: path.to_owned(), limit_bytes, charged_bytes: 0.into(), recovery }))
-    }
-
-    /// Returns how many more bytes both the size limit and the disk permit.
-    pub(crate) fn measure_free_bytes(&self) -> u64 {
-        let used_bytes =
-            self.charged_bytes.load(Ordering::Relaxed) + self.recovery.get_used_bytes();
-        let disk_bytes = rustix::fs::statvfs(&self.path).map_or(0, |it| it.f_bavail * it.f_frsize);
-        self.limit_bytes.saturating_sub(used_bytes).min(disk_bytes)
-    }
-}
-
 /// Byte ranges of one file, each stored at its own offset.
-#[derive(Debug)]
 pub(crate) struct Spool {
     pub directory: Arc<SpoolDirectory>,
+    /// Its files are removed with the spool, unless it is queued.
+    pub record: Arc<DraftRecord>,
     /// Created by the first write.
     file: Option<File>,
     ranges: RangeSet<u64>,
     /// The CRC-32 of each block that overlaps `ranges`, by its offset. Bytes outside them count as zeros.
+    /// A spool that was opened from a checkpoint has none.
     checksums: BTreeMap<u64, u32>,
     stored_bytes: u64,
     charged_bytes: u64,
@@ -69,8 +42,49 @@ pub(crate) struct Spool {
 
 impl Spool {
     pub(crate) fn new(directory: Arc<SpoolDirectory>) -> Self {
+        let record = directory.run.get_record(directory.allocate_number(), directory.boot_id);
+        Self::from_record(directory, record)
+    }
+
+    fn from_record(directory: Arc<SpoolDirectory>, record: Arc<DraftRecord>) -> Self {
         let (ranges, checksums) = Default::default();
-        Self { directory, file: None, ranges, checksums, stored_bytes: 0, charged_bytes: 0 }
+        Self { directory, record, file: None, ranges, checksums, stored_bytes: 0, charged_bytes: 0 }
+    }
+
+    /// Opens, only for reading, the spool of `record` that an earlier run has described as `layout`.
+    pub(crate) fn open(
+        directory: Arc<SpoolDirectory>,
+        record: Arc<DraftRecord>,
+        layout: &ContentLayout,
+    ) -> io::Result<Self> {
+        let mut spool = Self::from_record(directory, record);
+        if !layout.ranges.is_empty() {
+            spool.set_file(spool.record.disk.open_file(Part::Data)?, &layout.ranges);
+            spool.checksums = layout.checksums.clone().unwrap_or_default();
+        }
+        Ok(spool)
+    }
+
+    /// Makes `ranges` of `file` the bytes of this empty spool.
+    pub(crate) fn set_file(&mut self, file: File, ranges: &[Range<u64>]) {
+        (self.file, self.ranges) = (Some(file), ranges.iter().cloned().collect());
+        self.stored_bytes = self.ranges.iter().map(|range| range.end - range.start).sum();
+        self.charged_bytes = self.stored_bytes;
+        self.directory.add_charge(self.charged_bytes);
+    }
+
+    fn create_file(&self) -> io::Result<File> {
+        match self.record.disk.create_empty_file(Part::Data) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                self.directory.restore_directory()?;
+                self.record.disk.create_empty_file(Part::Data)
+            }
+            result => result,
+        }
+    }
+
+    pub(crate) fn get_checksums(&self) -> &BTreeMap<u64, u32> {
+        &self.checksums
     }
 
     /// Stores `data`, which is not empty, at `offset`. At the size limit it fails with `ENOSPC` and
@@ -95,9 +109,9 @@ impl Spool {
             };
             checksums.push((block.start, checksum));
         }
-        let file = match &mut self.file {
+        let file = match &self.file {
             Some(file) => file,
-            None => self.file.insert(tempfile::tempfile_in(&self.directory.path)?),
+            None => self.file.insert(self.create_file()?),
         };
         // The gaps come first, so that a full disk leaves the stored bytes and their checksums intact.
         let stored = self.ranges.overlapping(&range).map(|it| intersect_ranges(it, &range));
@@ -134,15 +148,13 @@ impl Spool {
     fn read_block(&self, offset: u64) -> io::Result<Vec<u8>> {
         let block = offset..offset + CHECKED_BLOCK_BYTES;
         let mut data = vec![0; CHECKED_BLOCK_BYTES as usize];
-        let Some((file, &checksum)) = self.file.as_ref().zip(self.checksums.get(&offset)) else {
-            return Ok(data);
-        };
+        let Some(file) = &self.file else { return Ok(data) };
         for stored in self.ranges.overlapping(&block) {
             let part = intersect_ranges(stored, &block);
             file.read_exact_at(&mut data[locate_range(&part, offset)], part.start)?;
         }
-        if crc32fast::hash(&data) != checksum {
-            let path = &self.directory.path;
+        if self.checksums.get(&offset).is_some_and(|&checksum| checksum != crc32fast::hash(&data)) {
+            let path = &self.directory.parent;
             let message = format!("the disk of {path:?} has not kept the bytes {block:?}");
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }
@@ -164,6 +176,10 @@ impl Spool {
                 data[(length - block_start) as usize..].fill(0);
                 last_checksum = Some((block_start, crc32fast::hash(&data)));
             }
+            if length == 0 {
+                // It would describe the next bytes as those that are removed here.
+                self.record.remove_checkpoint()?;
+            }
             self.file.as_ref().map_or(Ok(()), |file| file.set_len(length))?;
             self.ranges.remove(length..u64::MAX);
             self.checksums.split_off(&block_start);
@@ -173,38 +189,36 @@ impl Spool {
         self.set_charge(self.stored_bytes, self.ranges.len())
     }
 
-    /// Moves the bytes to the recovery directory, as a file of `length` bytes that is named after
-    /// `name`, and returns its path and whether they are intact. Unless they are, and `is_complete`,
-    /// the valid ranges are listed beside it.
+    /// Moves the bytes of the draft `description` to the recovery directory, and returns the file's path
+    /// and whether they are intact. Unless they are, and are all its bytes, the valid ranges are listed
+    /// beside it. Without bytes it returns `None`.
     pub(crate) fn save_for_recovery(
-        self,
-        name: &str,
-        length: u64,
-        is_complete: bool,
-    ) -> io::Result<(PathBuf, bool)> {
-        let file = self.file.as_ref().ok_or(io::ErrorKind::NotFound)?;
-        file.set_len(length)?;
+        &self,
+        description: &DraftDescription,
+        reason: &str,
+    ) -> io::Result<Option<(PathBuf, bool)>> {
+        let Some(file) = self.file.as_ref().filter(|_| self.stored_bytes > 0) else {
+            return Ok(None);
+        };
         let mut valid_ranges = self.ranges.clone();
+        valid_ranges.remove(file.metadata()?.len()..u64::MAX);
         for &offset in self.checksums.keys().filter(|&&offset| self.read_block(offset).is_err()) {
             valid_ranges.remove(offset..offset + CHECKED_BLOCK_BYTES);
         }
+        file.set_len(description.length)?;
         let is_intact = valid_ranges == self.ranges;
+        let is_complete = self.list_gaps(0..description.layout.base_length).is_empty();
         let listed_ranges = (!is_complete || !is_intact).then_some(&valid_ranges);
-        Ok((self.directory.recovery.save_file(file, name, listed_ranges)?, is_intact))
+        let recovery = &self.directory.recovery;
+        let path =
+            recovery.save_file(&self.record.disk, file, description, reason, listed_ranges)?;
+        Ok(Some((path, is_intact)))
     }
 
     /// A decrease always succeeds.
     fn set_charge(&mut self, stored_bytes: u64, range_count: usize) -> io::Result<()> {
         let required_bytes = stored_bytes + range_count as u64 * RANGE_OVERHEAD_BYTES;
-        let SpoolDirectory { limit_bytes, charged_bytes, recovery, .. } = &*self.directory;
-        let limit_bytes = limit_bytes.saturating_sub(recovery.get_used_bytes());
-        let exchange_charge = |total_bytes: u64| {
-            Some(total_bytes - self.charged_bytes + required_bytes)
-                .filter(|&new_total_bytes| new_total_bytes <= total_bytes.max(limit_bytes))
-        };
-        charged_bytes
-            .try_update(Ordering::Relaxed, Ordering::Relaxed, exchange_charge)
-            .map_err(|_| rustix::io::Errno::NOSPC)?;
+        self.directory.exchange_charge(self.charged_bytes, required_bytes)?;
         self.charged_bytes = required_bytes;
         Ok(())
     }
@@ -218,7 +232,14 @@ fn list_blocks(range: &Range<u64>) -> impl Iterator<Item = Range<u64>> + use<> {
 
 impl Drop for Spool {
     fn drop(&mut self) {
-        self.directory.charged_bytes.fetch_sub(self.charged_bytes, Ordering::Relaxed);
+        let _ = self.directory.exchange_charge(self.charged_bytes, 0);
+        let has_files = self.file.is_some() || self.record.has_started_commit();
+        if has_files
+            && !self.record.is_queued()
+            && let Err(error) = self.record.remove()
+        {
+            tracing::error!(%error, "cannot remove the files of a draft from the spool directory");
+        }
     }
 }
 
@@ -228,10 +249,19 @@ mod tests {
 
     use super::*;
 
+    fn open_directory(parent: &tempfile::TempDir, limit_bytes: u64) -> Arc<SpoolDirectory> {
+        SpoolDirectory::open(parent.path(), limit_bytes, Default::default(), "/".as_ref()).unwrap()
+    }
+
+    fn save_for_recovery(spool: Spool, length: u64) -> PathBuf {
+        let description = DraftDescription::for_file("/data/result".parse().unwrap(), length);
+        spool.save_for_recovery(&description, "a test").unwrap().unwrap().0
+    }
+
     #[test]
     fn spools_share_the_limit_and_return_their_share() {
         let path = tempfile::tempdir().unwrap();
-        let directory = SpoolDirectory::open(path.path(), 100_000).unwrap();
+        let directory = open_directory(&path, 100_000);
         let mut first = Spool::new(directory.clone());
         first.write_at(1 << 30, &[1; 60_000]).unwrap();
         first.write_at(1 << 30, &[2; 60_000]).unwrap();
@@ -244,12 +274,12 @@ mod tests {
     #[test]
     fn recovery_file_counts_against_the_limit_until_it_is_removed() {
         let path = tempfile::tempdir().unwrap();
-        let mut spool = Spool::new(SpoolDirectory::open(path.path(), 100_000).unwrap());
+        let mut spool = Spool::new(open_directory(&path, 100_000));
         spool.write_at(0, &[1; 60_000]).unwrap();
-        let (recovery_path, _) = spool.save_for_recovery("result", 60_000, true).unwrap();
+        let recovery_path = save_for_recovery(spool, 60_000);
         assert_eq!(std::fs::read(&recovery_path).unwrap(), [1; 60_000]);
 
-        let directory = SpoolDirectory::open(path.path(), 100_000).unwrap();
+        let directory = open_directory(&path, 100_000);
         let mut spool = Spool::new(directory.clone());
         assert_eq!(spool.write_at(0, &[2; 60_000]).unwrap_err().kind(), io::ErrorKind::StorageFull);
         std::fs::remove_file(recovery_path).unwrap();
@@ -260,14 +290,14 @@ mod tests {
     #[test]
     fn bytes_that_the_disk_has_lost_are_neither_read_nor_listed_as_recovered() {
         let path = tempfile::tempdir().unwrap();
-        let mut spool = Spool::new(SpoolDirectory::open(path.path(), u64::MAX).unwrap());
+        let mut spool = Spool::new(open_directory(&path, u64::MAX));
         spool.write_at(10, &[1; 40_000]).unwrap();
         spool.file.as_ref().unwrap().write_all_at(&[0], 20_000).unwrap();
         spool.read_at(0, &mut [0; 10_000]).unwrap();
         assert!(spool.read_at(0, &mut [0; 40_000]).is_err());
         assert!(spool.write_at(20_001, &[2]).is_err());
         assert!(spool.truncate(20_001).is_err());
-        let (recovery_path, _) = spool.save_for_recovery("result", 40_010, true).unwrap();
+        let recovery_path = save_for_recovery(spool, 40_010);
         let ranges = std::fs::read_to_string(recovery_path.with_added_extension("ranges"));
         assert_eq!(ranges.unwrap(), "10 16374\n32768 7242\n");
     }
@@ -276,7 +306,7 @@ mod tests {
         #[test]
         fn reads_match_a_model(operations in prop::collection::vec((0..50_000usize, 0..40_000usize, any::<u8>()), 1..40)) {
             let path = tempfile::tempdir().unwrap();
-            let mut spool = Spool::new(SpoolDirectory::open(path.path(), u64::MAX).unwrap());
+            let mut spool = Spool::new(open_directory(&path, u64::MAX));
             let mut model = vec![None; 90_000];
             for (offset, length, value) in operations {
                 if length < 5000 {

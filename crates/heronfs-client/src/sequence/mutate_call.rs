@@ -49,6 +49,7 @@ pub struct MutateCall {
     router: Router,
     group: Group,
     mutations: Vec<Mutation>,
+    is_commit: bool,
     copies: Copies,
     nonce: u128,
     timeout: Duration,
@@ -76,6 +77,10 @@ impl MutateCall {
         let mut call = Self {
             router: router.clone(),
             group,
+            is_commit: matches!(
+                mutations.last(),
+                Some(Mutation::Commit { .. } | Mutation::Splice { .. })
+            ),
             mutations,
             copies,
             nonce,
@@ -97,6 +102,11 @@ impl MutateCall {
     /// Returns the ID of the request if it was sent and its outcome is not known.
     pub fn get_unsettled_request_id(&self) -> Option<RequestId> {
         self.unsettled_request_id
+    }
+
+    /// Returns whether the last mutation commits the content of a file.
+    pub fn is_commit(&self) -> bool {
+        self.is_commit
     }
 
     fn start_index_call(

@@ -112,6 +112,7 @@ impl Client {
             }
         }
         let mut content = upload.finish().await?;
+        content.is_whole_file = false;
         if let Some(splice) = splice {
             content.set_splice(splice);
         }

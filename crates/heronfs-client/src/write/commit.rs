@@ -28,6 +28,9 @@ pub struct StoredContent {
     pub etag: Option<String>,
     /// The permissions and the modification time that a regular local file had with this content.
     pub file_attributes: Attributes,
+    /// If not, it is the result of an append or an edit, and the version gets no whole-file hash.
+    /// Other writers so learn that a replacement would erase a change which was meant to join theirs.
+    pub is_whole_file: bool,
     blake3: Hash,
     /// An empty file has no blob.
     blob: Option<(StoredBlob, PendingBlob)>,
@@ -43,6 +46,7 @@ impl StoredContent {
         Self {
             etag: None,
             file_attributes: Attributes::default(),
+            is_whole_file: true,
             blake3: hash_content(&[]),
             blob: None,
             splice: None,
@@ -66,7 +70,8 @@ impl StoredContent {
 
     fn build_content(&self) -> Content {
         let blobs = self.blob.iter().map(|(blob, _)| blob.manifest.clone()).collect();
-        Content { blobs, blake3: Some(self.blake3), etag: self.etag.clone() }
+        let blake3 = (self.is_whole_file || self.blob.is_none()).then_some(self.blake3);
+        Content { blobs, blake3, etag: self.etag.clone() }
     }
 
     /// Returns the mutation that commits this content as a version of `path`.

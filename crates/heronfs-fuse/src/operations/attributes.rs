@@ -148,6 +148,9 @@ impl FileSystem {
             return Err(Errno::ESTALE);
         }
         if let Some(length) = changes.size {
+            if handle_id.is_none() {
+                self.wait_for_exited_processes_in_write(&inode).await;
+            }
             self.record_write_under_locks(&inode, thread_id);
             self.resize_file(&inode, handle_id, thread_id, |_| length).await?;
             inode.lock_state().kernel_cache.replied_length = length;
@@ -159,6 +162,10 @@ impl FileSystem {
         });
         let mode = changes.mode.map(|mode| u32::from(mode.bits()) & 0o7777);
         if mode.is_some() || modified.is_some() {
+            // A draft takes them into its commit, and a truncation suspends writeback.
+            if changes.size.is_none() && inode.lock_state().draft.is_none() {
+                self.wait_for_earlier_data(inode_number).await?;
+            }
             match self.store_attributes(&inode, mode, modified).await {
                 // The node had the name during this call, so the change has preceded its removal.
                 Err(Errno::ESTALE) if is_validated => {}

@@ -50,7 +50,10 @@ impl FileSystem {
         let caller = Caller { thread_id, lock_owner: Some(lock_owner) };
         let commit = self.commit_at_close(&inode, handle_id, caller);
         let release = self.release_record_locks(&inode, Holder::Record(lock_owner.0), commit);
-        self.write_back_during_flush(&inode, handle_id, caller.thread_id, release).await?;
+        let result =
+            self.write_back_during_flush(&inode, handle_id, caller.thread_id, release).await;
+        self.record_flush(&inode, handle_id);
+        result?;
         if inode.lock_state().draft.is_some() {
             self.check_detachment();
         }
@@ -86,6 +89,7 @@ impl FileSystem {
     /// Serves `fsync`, which commits the writes through every descriptor of the file.
     pub(crate) async fn sync_file(&self, descriptor: Descriptor) -> Result<()> {
         let inode = self.get_inode(descriptor.inode_number)?;
+        self.wait_for_exited_processes(Some(&inode)).await;
         let get_handle_error = || inode.lock_state().get_handle(descriptor.handle_id).map(drop);
         let mut result = get_handle_error();
         let has_own_writes = inode.lock_state().has_writes_through(descriptor.handle_id);
@@ -100,6 +104,9 @@ impl FileSystem {
             }
         }
         self.wait_for_earlier_file(&inode).await;
+        if result.is_ok() {
+            result = self.wait_for_queued_node(&inode).await;
+        }
         let (result, earlier_error) =
             (result.and(get_handle_error()), self.take_sync_error(&inode));
         // Only `EIO` permits that the caller's own writes are saved.
@@ -157,6 +164,7 @@ impl FileSystem {
             handle
         };
         if handle.is_some_and(|handle| handle.is_writer) {
+            let _registration = self.register_release(&inode, handle_id);
             self.commit_if(&inode, is_abandoned).await?;
         }
         Ok(())
@@ -202,6 +210,7 @@ impl FileSystem {
                 self.fail_draft(&mut locked, error).await;
             }
         }
+        self.stop_queue().await;
         self.release_all_locks().await;
     }
 }

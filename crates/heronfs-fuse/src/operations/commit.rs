@@ -4,21 +4,20 @@ use std::time::Duration;
 
 use fuser::Errno;
 use heronfs_client::{
-    Attributes, Client, Condition, Entry, Error, ErrorKind, RemotePath, WriteOptions,
+    Attributes, Client, Condition, Entry, Error, ErrorKind, RemotePath, StoredContent, WriteOptions,
 };
-use heronfs_proto::index::{IndexError, Query, UnixTime};
+use heronfs_proto::index::{IndexError, UnixTime};
 use heronfs_proto::{BLOCK_BYTES, BootTime};
 
 use super::FileSystem;
 use crate::draft::{Draft, DraftKind};
-use crate::draft_content::DraftContent;
+use crate::draft_content::{DraftContent, can_replace};
 use crate::errno::{Result, translate_node_error};
 use crate::inode::{Inode, InodeState, LockedInode};
 use crate::kernel_cache::ALL_PAGES;
+use crate::queue::{is_outage, record_requests};
 use crate::watchdog::Message;
 
-/// An upload is repeated only if the index answers within this time.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A version whose upload ends later than this after its last change gets the time of its commit.
 const MAX_COMMIT_DELAY: Duration = Duration::from_millis(20);
 
@@ -39,6 +38,13 @@ fn build_attributes(draft: &Draft) -> Attributes {
     Attributes { mode: draft.mode, modified: Some(modified), metadata: None }
 }
 
+/// Returns whether `draft` is a truncation, and then only `O_APPEND` writes.
+fn can_follow_appends(draft: &Draft) -> bool {
+    draft.kind == DraftKind::Replacement
+        && !draft.has_positioned_writes
+        && !draft.has_outlasted_lock
+}
+
 pub(super) fn build_options(
     state: &InodeState,
     draft: &Draft,
@@ -47,10 +53,8 @@ pub(super) fn build_options(
     let reservation = state.creation.as_ref().and_then(|creation| creation.reservation.as_ref());
     let condition = match (reservation, draft.kind) {
         (Some(reservation), _) => reservation.condition(),
-        (None, DraftKind::Replacement) if draft.has_writes && !draft.has_outlasted_lock => {
-            Condition::Always
-        }
         _ if state.creation.is_some() => Condition::NoEntry,
+        (_, DraftKind::Replacement) if draft.has_writes => Condition::Version(state.entry.version),
         _ if content.starts_with(&state.entry) => Condition::AppendTo(state.entry.version),
         _ => Condition::Version(state.entry.version),
     };
@@ -60,12 +64,6 @@ pub(super) fn build_options(
 }
 
 impl FileSystem {
-    /// Returns the content for a new draft of `inode`, whose version is `entry`.
-    pub(super) fn create_content(&self, inode: &Inode, entry: Entry) -> DraftContent {
-        let (client, directory) = (self.client.clone(), self.spool_directory.clone());
-        DraftContent::new(client, inode.volume.clone(), directory, entry)
-    }
-
     /// Commits the inode's draft, if it has one. Success means that it is acknowledged.
     pub(super) async fn commit_draft(&self, locked: &mut LockedInode<'_>) -> Result<()> {
         let draft = {
@@ -74,7 +72,20 @@ impl FileSystem {
         };
         let Some(draft) = draft else { return Ok(()) };
         let (_commit_token, started_at) = (self.commits.token(), BootTime::now());
-        let entry = match Box::pin(self.publish_under_lock(locked, &draft)).await {
+        let (inode, content) =
+            (locked.inode, locked.content.as_ref().expect("a draft has content"));
+        if let Some(version) = content.hidden_version {
+            let error =
+                Error::Stale { path: self.lock_inodes().describe_path(inode.number), version };
+            return Err(Box::pin(self.fail_draft(locked, error)).await);
+        }
+        let record = content.get_record().clone();
+        let started_commit = Box::pin(self.start_commit(inode, content)).await;
+        let publication = Box::pin(async {
+            self.queue.wait_for_volume(&inode.volume).await?;
+            self.publish_under_lock(locked, &draft).await
+        });
+        let entry = match record_requests(&self.client, &record, publication).await {
             Ok(Publication::Version(entry)) => entry,
             Ok(Publication::Append(entry)) => {
                 self.invalidate_moved_bytes(locked, &entry);
@@ -84,6 +95,14 @@ impl FileSystem {
                 self.discard_draft(locked);
                 locked.lock_state().file = None;
                 return Ok(());
+            }
+            Err(error) if is_outage(&error) => {
+                let (description, guards) = started_commit;
+                tracing::warn!(path = description.display_path, %error, "a commit is queued");
+                let content = locked.content.take().expect("a draft has content");
+                Box::pin(self.queue.push_commit(description, content, guards)).await;
+                self.fail_writers(locked, Errno::EIO);
+                return Err(Errno::EIO);
             }
             Err(error) => return Err(Box::pin(self.fail_draft(locked, error)).await),
         };
@@ -143,8 +162,11 @@ impl FileSystem {
                 Condition::Version(version) | Condition::AppendTo(version) => Some(version),
                 _ => None,
             };
-            let conflict = match Self::commit_content(client, &path, content, draft, options).await
-            {
+            let known = inode.lock_state().entry.clone();
+            let commit = |stored| {
+                Self::commit_content(client, &path, &known, stored, draft, options.clone())
+            };
+            let conflict = match content.upload_and_commit(draft.length, commit).await {
                 Err(Error::Index(IndexError::NoSuchNode(_)))
                     if !draft.has_writes && creation.is_none() =>
                 {
@@ -155,6 +177,11 @@ impl FileSystem {
                     if creation.as_ref().is_some_and(|creation| creation.reservation.is_none()) =>
                 {
                     error
+                }
+                Err(Error::Stale { .. }) if can_follow_appends(draft) => {
+                    let attributes = build_attributes(draft);
+                    let result = content.append_behind_appends(client, &path, &known, attributes);
+                    return result.await.map(Publication::Append);
                 }
                 // A discarded base fails before the condition is checked.
                 Err(Error::Unavailable(_) | Error::Index(IndexError::NoSuchVersion { .. }))
@@ -191,40 +218,39 @@ impl FileSystem {
         }
     }
 
-    /// Uploads a second time if the first upload has expired, or if its streamed or shared chunks
-    /// have lost their holders meanwhile.
+    /// Commits `stored`, the content of `draft`. After `O_TRUNC`, it also replaces the whole files that
+    /// other clients have stored since the version `known`.
     async fn commit_content(
         client: &Client,
         path: &RemotePath,
-        content: &mut DraftContent,
+        known: &Entry,
+        mut stored: StoredContent,
         draft: &Draft,
         mut options: WriteOptions,
     ) -> Result<Entry, Error> {
-        let mut unconfirmed_since = None;
+        let is_exclusive = matches!(options.condition, Condition::Reserved(_));
+        let is_replacement = draft.kind == DraftKind::Replacement && !is_exclusive;
+        let may_replace = is_replacement && draft.has_writes && !draft.has_outlasted_lock;
+        stored.is_whole_file = is_replacement || is_exclusive;
+        let deadline = BootTime::now() + client.timeout();
         loop {
-            let has_streamed_chunks = content.has_streamed_chunks();
-            let result = match content.store_content(draft.length).await {
-                Ok(stored) => {
-                    options.attributes.modified = build_attributes(draft).modified;
-                    client.commit(path, stored, options.clone()).await
-                }
-                Err(error) => Err(error),
-            };
-            let is_retriable = match &result {
-                Err(Error::UploadExpired(_)) => true,
-                Err(Error::SpliceUnconfirmed(_)) => {
-                    let now = BootTime::now();
-                    now - *unconfirmed_since.get_or_insert(now) < client.timeout()
-                }
-                Err(Error::Unavailable(_)) if has_streamed_chunks => {
-                    let client = client.with_timeout(PROBE_TIMEOUT);
-                    client.query(&path.volume, Query::GetSequence).await.is_ok()
-                }
-                _ => false,
-            };
-            if !is_retriable {
-                return result;
+            options.attributes.modified = build_attributes(draft).modified;
+            match client.try_commit(path, &mut stored, options.clone()).await {
+                Err(Error::Index(
+                    IndexError::VersionMismatch { .. } | IndexError::AlreadyExists(_),
+                )) if may_replace => {}
+                result => return result,
             }
+            options.condition = match client.stat(path).await {
+                Err(Error::Index(IndexError::NotFound(_))) => Condition::NoEntry,
+                Err(error) => return Err(error),
+                Ok(current) if can_replace(known, &current) && BootTime::now() < deadline => {
+                    Condition::Version(current.version)
+                }
+                Ok(_) => {
+                    return Err(Error::Stale { path: path.to_string(), version: known.version });
+                }
+            };
         }
     }
 
@@ -234,13 +260,10 @@ impl FileSystem {
         content: &mut DraftContent,
         draft: &Draft,
     ) -> Result<Publication, Error> {
-        let (length, read_range) = (content.get_spooled_bytes(), content.build_append_reader());
-        let read_range = |range| std::future::ready(read_range(range));
-        let mut attributes = build_attributes(draft);
+        let (length, mut attributes) = (content.get_spooled_bytes(), build_attributes(draft));
         // After a long upload, the index knows the time of the commit.
         attributes.modified.take_if(|_| !draft.is_time_set && length > BLOCK_BYTES as u64);
-        let result = client.append(path, length, read_range, attributes).await;
-        result.map(Publication::Append)
+        content.append_to_file(client, path, attributes).await.map(Publication::Append)
     }
 
     /// Follows the append that made `entry`, and fails the readers for which bytes have changed.
@@ -260,24 +283,24 @@ impl FileSystem {
 
     /// Moves the draft's writes to the recovery directory, and makes its writers report `error`.
     pub(super) async fn fail_draft(&self, locked: &mut LockedInode<'_>, error: Error) -> Errno {
-        let path = self.lock_inodes().describe_path(locked.inode.number);
-        let name = path.rsplit('/').next().unwrap_or_default().to_owned();
-        let length = locked.lock_state().get_length();
-        match locked.content.take().filter(|content| content.get_spooled_bytes() > 0) {
-            None => tracing::error!(path, %error, "cannot commit a file"),
-            Some(content) => match content.save_for_recovery(name, length).await {
-                Ok(recovery_path) => {
-                    let recovery_path = recovery_path.display();
-                    tracing::error!(path, %error, %recovery_path, "cannot commit a file; its writes are kept");
-                }
-                Err(recovery_error) => {
-                    tracing::error!(path, %error, %recovery_error, "cannot commit a file or keep its writes");
-                }
-            },
+        if let Some(content) = locked.content.take() {
+            let description = self.describe_draft(locked.inode, |it| content.shared.get_layout(it));
+            if let Err(recovery_error) =
+                content.save_for_recovery(&description, &error.to_string()).await
+            {
+                let path = description.display_path;
+                tracing::error!(path, %error, %recovery_error, "cannot commit a file or keep its writes");
+            }
         }
         locked.release_name().await;
         let errno = translate_node_error(error);
         self.record_sync_error(locked.inode, errno);
+        self.fail_writers(locked, errno);
+        errno
+    }
+
+    /// Ends the draft, whose content has been taken, and makes its writers report `errno`.
+    fn fail_writers(&self, locked: &mut LockedInode<'_>, errno: Errno) {
         {
             // The `close` of a child's inherited descriptor can commit them, and report the error to nobody.
             let mut state = locked.lock_state();
@@ -289,7 +312,6 @@ impl FileSystem {
             handle.commit_error.get_or_insert(errno);
         }
         self.discard_draft(locked);
-        errno
     }
 
     /// Makes the next `fsync` of the file of `inode` report `errno`.

@@ -182,6 +182,7 @@ impl FileSystem {
             async move {
                 let Some(start_after) = cursor else { return Ok::<_, Error>(None) };
                 file_system.client.wait_for_earlier_holders(&directory.volume).await?;
+                file_system.wait_for_queued_children(&directory).await?;
                 let page = file_system.client.list_page(&directory, false, start_after).await?;
                 file_system.wait_for_listed_commits(&directory, &page.items).await;
                 let inodes = file_system.lock_inodes();

@@ -245,6 +245,7 @@ impl FileSystem {
             // The name of a volume depends on no lock.
             if !is_volume {
                 client.wait_for_earlier_holders(&path.volume).await?;
+                self.wait_for_queued_file(client, path).await?;
             }
             let (entry, file) = client.stat_or_open(path).await?;
             if lookup.must_open_file

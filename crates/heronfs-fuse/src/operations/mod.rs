@@ -4,6 +4,7 @@ mod attributes;
 mod close;
 mod commit;
 mod directory;
+mod exited_processes;
 mod locks;
 mod lookup;
 mod mapped_reads;
@@ -13,6 +14,7 @@ mod open;
 mod page_cache;
 mod permissions;
 mod polling;
+mod queueing;
 mod read;
 mod stale_length;
 mod versions;
@@ -33,7 +35,6 @@ use heronfs_proto::BootTime;
 use heronfs_proto::index::VolumeInfo;
 pub(crate) use locks::ObservedVersion;
 pub(crate) use mapped_reads::DirectRead;
-#[cfg(test)]
 pub(crate) use open::build_placeholder;
 use parking_lot::{Mutex, MutexGuard};
 use tokio_util::task::TaskTracker;
@@ -44,9 +45,10 @@ use crate::inode::Inode;
 use crate::inode_table::{InodeTable, Location, ROOT_INODE};
 use crate::interruption::ChangeTarget;
 use crate::memory_searches::MemorySearches;
+use crate::queue::CommitQueue;
 use crate::running_operations::RunningOperations;
 use crate::session_threads::SessionThreads;
-use crate::spool::SpoolDirectory;
+use crate::spool_directory::SpoolDirectory;
 use crate::sync_errors::SyncErrors;
 use crate::thread_lookups::ThreadLookups;
 use crate::unmount_watch::UnmountWatch;
@@ -60,6 +62,9 @@ pub(crate) struct FileSystem {
     client: Client,
     mount_point: PathBuf,
     spool_directory: Arc<SpoolDirectory>,
+    queue: CommitQueue,
+    queue_tasks: queueing::QueueTasks,
+    unawaited_commits: exited_processes::UnawaitedCommits,
     pub watchdog: Watchdog,
     pub session_threads: SessionThreads,
     /// Set before the session starts.
@@ -117,6 +122,9 @@ impl FileSystem {
         watchdog: Watchdog,
     ) -> Self {
         Self {
+            queue: CommitQueue::new(client.clone(), spool_directory.clone()),
+            queue_tasks: Default::default(),
+            unawaited_commits: Default::default(),
             client,
             mount_point,
             spool_directory,

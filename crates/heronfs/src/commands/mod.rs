@@ -22,6 +22,7 @@ mod mv;
 mod peer;
 mod peers;
 mod put;
+mod recovery;
 mod restore;
 mod retire;
 mod rm;
@@ -102,6 +103,9 @@ pub enum Command {
     S3(s3::Arguments),
     /// Mount the volumes with FUSE, in the foreground
     Mount(mount::Arguments),
+    /// List, store or discard the writes that this host's mounts could not commit
+    #[command(subcommand)]
+    Recovery(recovery::Command),
 
     /// Show one peer's own view
     Status(status::Arguments),
@@ -180,6 +184,7 @@ impl Command {
             Self::Cache(command) => cache::run(command, context).await,
             Self::S3(arguments) => s3::run(arguments, context).await,
             Self::Mount(arguments) => mount::run(arguments, context).await,
+            Self::Recovery(command) => recovery::run(command, context).await,
             Self::Status(arguments) => status::run(arguments, context).await,
             Self::Peers => peers::run(context).await,
             Self::Fsck(arguments) => fsck::run(arguments, context).await,

@@ -16,7 +16,7 @@ use crate::units::Size;
 
 /// A recovery file can be the only copy of its writes. Unlike `/tmp` and the `$TMPDIR` of a batch
 /// job, this directory outlasts the job and a reboot.
-const DEFAULT_SPOOL_DIRECTORY: &str = "/var/tmp";
+pub const DEFAULT_SPOOL_DIRECTORY: &str = "/var/tmp";
 /// How long the start waits for a seed to accept or reject the credential.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The mount point follows, for `ps`. The watchdog reads no configuration.

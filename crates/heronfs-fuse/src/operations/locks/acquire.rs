@@ -330,6 +330,7 @@ impl FileSystem {
     ) -> Result<(), Refusal> {
         // The writers report a failure.
         let _ = self.finish_fence(&request.reference.target).await;
+        self.wait_for_queued_holders(node_lock).await.map_err(Refusal::Index)?;
         if node_lock.mode() != Some(LockMode::Exclusive) {
             return Ok(());
         }

@@ -100,6 +100,16 @@ impl FileSystem {
         holders.filter(|holders| is_selected(&holders.node_lock)).cloned().collect()
     }
 
+    /// Returns the locks that must outlast the commit of the draft of `inode`.
+    pub(in crate::operations) fn list_draft_locks(&self, inode: &Inode) -> Vec<Arc<NodeLock>> {
+        let mut all_holders = self.list_holders(|_| true);
+        all_holders.retain(|holders| holders.find_file_relation(inode) == Relation::Holder);
+        let mut node_locks = Vec::from_iter(all_holders.into_iter().map(|it| it.node_lock));
+        let own_lock = self.find_required_lock(inode, &inode.lock_state());
+        node_locks.extend(own_lock.filter(|own| node_locks.iter().all(|it| !Arc::ptr_eq(it, own))));
+        node_locks
+    }
+
     /// Fails while a process keeps a lost exclusive lock in any volume, because nothing tells which
     /// changes rely on it. An outage of `volume` is no error, because the commit checks the locks.
     async fn validate_fences(&self, volume: &Name) -> Result<()> {

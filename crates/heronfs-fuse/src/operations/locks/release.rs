@@ -33,7 +33,10 @@ impl FileSystem {
         let is_selected = |lock: &Lock| lock.get_key() == (holder, inode.number);
         self.record_lock_uses(&inode, is_selected);
         match self.remove_locks(&inode, range, is_selected) {
-            Some(reference) => Box::pin(self.finish_release(&reference)).await,
+            Some(reference) => {
+                self.wait_for_exited_processes(Some(&inode)).await;
+                Box::pin(self.finish_release(&reference)).await
+            }
             None => Ok(()),
         }
     }
@@ -56,11 +59,12 @@ impl FileSystem {
         holder: Holder,
         commit: impl Future<Output = Result<()>>,
     ) -> Result<()> {
-        let Some(reference) =
-            self.remove_locks(inode, WHOLE_FILE, |lock| lock.get_key() == (holder, inode.number))
-        else {
-            return commit.await;
-        };
+        let reference =
+            self.remove_locks(inode, WHOLE_FILE, |lock| lock.get_key() == (holder, inode.number));
+        if reference.is_some() || inode.lock_state().draft.is_some() {
+            self.wait_for_exited_processes(Some(inode)).await;
+        }
+        let Some(reference) = reference else { return commit.await };
         let index_lock = reference.file.index_lock.lock().await;
         // The writers of the other files report a failure.
         let _ = self.finish_fence(&reference.target).await;
@@ -182,6 +186,9 @@ impl FileSystem {
         let mode = mode.min(node_lock.mode());
         let result =
             result.and(self.commit_locked_file(reference, node_lock, mode.is_some()).await);
+        if !self.list_commits_under(node_lock).is_empty() {
+            return (result, true);
+        }
         match self.run_unless_outage(node_lock.volume(), node_lock.set_mode(mode)).await {
             Ok(()) => (result, false),
             Err(error @ Error::Index(IndexError::LockLost)) => {

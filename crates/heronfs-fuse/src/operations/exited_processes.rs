@@ -1,0 +1,123 @@
+//! Makes each change follow the data of the processes that have already exited.
+//!
+//! No process waits for the release of a handle, which commits the stores of a mapping that has outlasted
+//! its descriptor, nor for the `close` of one that was killed in it.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use heronfs_proto::BootTime;
+use parking_lot::Mutex;
+use tokio_util::sync::DropGuard;
+
+use super::FileSystem;
+use crate::inode::{Inode, InodeState};
+use crate::running_operations::RunningOperations;
+
+#[derive(Default)]
+pub(super) struct UnawaitedCommits {
+    /// The unreleased writable handles of which a descriptor was closed, by their IDs.
+    flushed_handles: Mutex<HashMap<u64, FlushedHandle>>,
+    /// Those that can commit. They wait for no other process, so any change can wait for them.
+    releases: RunningOperations<()>,
+    /// The flushes and the unlocks whose callers were killed, by the time of their `EINTR`.
+    interrupted_closes: RunningOperations<BootTime>,
+}
+
+struct FlushedHandle {
+    inode: Arc<Inode>,
+    /// No writeback before this time delays its release.
+    settled_at: BootTime,
+}
+
+/// Returns whether the inode can have changes that no `close` commits.
+fn may_commit_at_release(state: &InodeState) -> bool {
+    let has_changes =
+        state.draft.as_ref().is_some_and(|it| it.has_anonymous_writes || !it.has_writes);
+    !state.is_unlinked && (has_changes || state.may_have_dirty_pages())
+}
+
+impl FileSystem {
+    /// Follows each `close` of a descriptor of `handle_id`.
+    pub(super) fn record_flush(&self, inode: &Arc<Inode>, handle_id: u64) {
+        let mut handles = self.unawaited_commits.flushed_handles.lock();
+        // The release can overtake an interrupted flush.
+        if inode.lock_state().handles.get(&handle_id).is_some_and(|handle| handle.is_writer) {
+            let handle = FlushedHandle { inode: inode.clone(), settled_at: BootTime::ZERO };
+            handles.entry(handle_id).or_insert(handle);
+        }
+    }
+
+    /// Follows the removal of `handle_id` from `inode`, before the first wait of its release. Later
+    /// changes wait until the result is dropped.
+    pub(super) fn register_release(&self, inode: &Inode, handle_id: u64) -> Option<DropGuard> {
+        let UnawaitedCommits { flushed_handles, releases, .. } = &self.unawaited_commits;
+        let has_draft = inode.lock_state().draft.is_some();
+        let registration = has_draft.then(|| releases.register_operation(()));
+        flushed_handles.lock().remove(&handle_id);
+        registration
+    }
+
+    /// Makes later changes wait until the result is dropped.
+    pub(crate) fn register_interrupted_close(&self) -> DropGuard {
+        self.unawaited_commits.interrupted_closes.register_operation(BootTime::now())
+    }
+
+    /// Waits until the data of each process that has exited is committed, queued or refused. It must be
+    /// the first wait of its request. `own_inode` is the file that the request commits itself.
+    pub(super) async fn wait_for_exited_processes(&self, own_inode: Option<&Inode>) {
+        self.wait_for_unawaited_commits(own_inode, true).await;
+    }
+
+    /// Like [`Self::wait_for_exited_processes`], for a request that keeps a page locked or suspends
+    /// writeback, and so must wait for none.
+    pub(super) async fn wait_for_exited_processes_in_write(&self, own_inode: &Inode) {
+        self.wait_for_unawaited_commits(Some(own_inode), false).await;
+    }
+
+    async fn wait_for_unawaited_commits(&self, own_inode: Option<&Inode>, can_write_back: bool) {
+        let UnawaitedCommits { flushed_handles, releases, interrupted_closes } =
+            &self.unawaited_commits;
+        let (started_at, mut handles) = (BootTime::now(), Vec::new());
+        for (&handle_id, handle) in &*flushed_handles.lock() {
+            let is_own = own_inode.is_some_and(|own| own.number == handle.inode.number);
+            if !is_own && may_commit_at_release(&handle.inode.lock_state()) {
+                handles.push((handle_id, handle.inode.clone(), handle.settled_at));
+            }
+        }
+        if !handles.is_empty() {
+            Box::pin(self.session_threads.wait_for_earlier_requests()).await;
+            if can_write_back {
+                Box::pin(self.wait_for_delayed_releases(handles)).await;
+            }
+        }
+        releases.wait_for_operations(&()).await;
+        interrupted_closes.wait_for_matching_operations(|&time| time < started_at).await;
+    }
+
+    /// Returns once the kernel has sent those releases of `handles` that only awaited writebacks.
+    async fn wait_for_delayed_releases(&self, handles: Vec<(u64, Arc<Inode>, BootTime)>) {
+        for (handle_id, inode, settled_at) in handles {
+            // Before Linux 6.16, `munmap` returns once its writebacks are queued, and the release
+            // follows their replies. That of the watchdog's own handle is queued behind it.
+            let has_writebacks = {
+                let state = inode.lock_state();
+                let is_recent = state
+                    .draft
+                    .as_ref()
+                    .is_some_and(|it| it.has_anonymous_writes && it.changed_at > settled_at);
+                state.handles.contains_key(&handle_id)
+                    && (is_recent || state.kernel_cache.writeback_count > 0)
+            };
+            if has_writebacks {
+                self.write_back_pages(&inode).await;
+                self.session_threads.wait_for_earlier_requests().await;
+                if let Some(handle) =
+                    self.unawaited_commits.flushed_handles.lock().get_mut(&handle_id)
+                {
+                    handle.settled_at = BootTime::now();
+                }
+            }
+        }
+    }
+}

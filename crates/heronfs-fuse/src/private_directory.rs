@@ -1,0 +1,51 @@
+//! The directories that only this user can read, in a parent that can be shared.
+
+use std::fs::{self, DirBuilder, File};
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{Mode, chmod};
+use rustix::process::geteuid;
+
+fn is_own_directory(path: &Path) -> bool {
+    fs::symlink_metadata(path).is_ok_and(|it| it.is_dir() && it.uid() == geteuid().as_raw())
+}
+
+fn add_user_id(name: &str) -> String {
+    format!("{name}-{}", geteuid().as_raw())
+}
+
+/// Returns each directory that [`create_private_directory`] may have returned for these arguments.
+pub(crate) fn list_private_directories(parent: &Path, name: &str) -> Vec<PathBuf> {
+    let name = add_user_id(name);
+    let prefix = format!("{name}-");
+    let entries = fs::read_dir(parent).into_iter().flatten().flatten();
+    let substitutes = entries.filter(|it| it.file_name().as_bytes().starts_with(prefix.as_bytes()));
+    let paths = [parent.join(name)].into_iter().chain(substitutes.map(|entry| entry.path()));
+    paths.filter(|path| is_own_directory(path)).collect()
+}
+
+/// Returns this user's directory `NAME-UID` in `parent`, and creates it if necessary. If another user
+/// has taken that name, it gets a random suffix.
+pub(crate) fn create_private_directory(parent: &Path, name: &str) -> io::Result<PathBuf> {
+    let mut path = parent.join(add_user_id(name));
+    let is_new = !is_own_directory(&path);
+    let creation = DirBuilder::new().recursive(true).mode(0o700).create(&path);
+    if !is_own_directory(&path) {
+        path.symlink_metadata().map_err(|error| creation.err().unwrap_or(error))?;
+        let substitute = match list_private_directories(parent, name).pop() {
+            Some(substitute) => substitute,
+            None => tempfile::TempDir::with_prefix_in(add_user_id(name) + "-", parent)?.keep(),
+        };
+        tracing::warn!(?path, ?substitute, "the name is not that of a directory of this user");
+        path = substitute;
+    }
+    chmod(&path, Mode::RWXU)?;
+    // A shared parent may be unreadable.
+    if is_new && let Ok(parent) = File::open(parent) {
+        parent.sync_all()?;
+    }
+    Ok(path)
+}

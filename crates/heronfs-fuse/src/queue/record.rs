@@ -1,0 +1,290 @@
+//! The files that let a draft outlast its daemon, and the order of their writes.
+//!
+//! An open draft has a **checkpoint**, which is always synced. A draft that is being committed has a
+//! **commit record**, which is synced only when it enters the queue or has taken long, so that a normal
+//! `close` waits for no local disk. A record that was never synced can lack its last request ID after a
+//! power cut. It therefore permits a commit only in the boot that wrote it.
+
+use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use heronfs_proto::PeerId;
+use heronfs_proto::index::RequestId;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+/// The [`Status`] has this much room at the start of a commit record. It is within one sector, and
+/// is overwritten in place, which needs no free space.
+const STATUS_BYTES: usize = 256;
+
+/// One of the files of a draft.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Part {
+    /// The written bytes. It is absent before the first write.
+    Data,
+    Checkpoint,
+    /// The next checkpoint, until it is synced.
+    NewCheckpoint,
+    Commit,
+}
+
+/// The files of one draft. A power cut can undo any change that is not synced.
+pub(crate) trait Disk {
+    fn read_file(&self, part: Part) -> io::Result<Vec<u8>>;
+    fn create_file(&self, part: Part, content: &[u8]) -> io::Result<()>;
+    fn overwrite_start(&self, part: Part, content: &[u8]) -> io::Result<()>;
+    fn sync_file(&self, part: Part) -> io::Result<()>;
+    fn rename_file(&self, source: Part, destination: Part) -> io::Result<()>;
+    fn remove_file(&self, part: Part) -> io::Result<()>;
+    fn sync_directory(&self) -> io::Result<()>;
+}
+
+/// Identifies one boot of the host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct BootId(pub u64);
+
+/// A commit that the index may have applied.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SentRequest {
+    /// The index knows a request ID only together with the key that sent it.
+    pub key_id: PeerId,
+    pub request_id: RequestId,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Status {
+    /// The boot in which it is complete, or `None` once all the files are synced.
+    unsynced_in: Option<BootId>,
+    request: Option<SentRequest>,
+}
+
+/// What must happen next to a draft that awaits its commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Step {
+    /// Ask the index whether it has applied this request.
+    Settle(RequestId),
+    /// No request has been applied, or can still be.
+    Send,
+    /// It may have been committed, or may be incomplete. The text is the reason.
+    Recover(&'static str),
+}
+
+/// What the files of a daemon that has ended contain, with the description of the draft.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum StoredDraft {
+    Open(Vec<u8>),
+    Closed(Vec<u8>),
+}
+
+#[derive(Default)]
+struct RecordState {
+    /// Present from the start of a commit.
+    status: Option<Status>,
+    /// The description of the commit, while the disk has no commit record.
+    unwritten_description: Option<Vec<u8>>,
+    has_checkpoint: bool,
+    is_removed: bool,
+}
+
+pub(crate) struct Record<D> {
+    pub disk: D,
+    boot_id: BootId,
+    state: Mutex<RecordState>,
+    is_queued: AtomicBool,
+}
+
+/// Prefixes `content` with its length and its checksum.
+pub(crate) fn encode_frame(content: &[u8]) -> Vec<u8> {
+    let length = (content.len() as u64).to_le_bytes();
+    [&length[..], &(!crc32fast::hash(content)).to_le_bytes(), content].concat()
+}
+
+/// Returns the content of the frame at the start of `bytes`, unless that is damaged.
+pub(crate) fn decode_frame(bytes: &[u8]) -> Option<&[u8]> {
+    let (length, bytes) = bytes.split_first_chunk()?;
+    let (checksum, bytes) = bytes.split_first_chunk()?;
+    let content = bytes.get(..usize::try_from(u64::from_le_bytes(*length)).ok()?)?;
+    (!crc32fast::hash(content) == u32::from_le_bytes(*checksum)).then_some(content)
+}
+
+fn encode_status(status: &Status) -> Vec<u8> {
+    let mut bytes = encode_frame(&postcard::to_stdvec(status).expect("a status is encodable"));
+    assert!(bytes.len() <= STATUS_BYTES);
+    bytes.resize(STATUS_BYTES, 0);
+    bytes
+}
+
+fn ignore_missing_file<T: Default>(result: io::Result<T>) -> io::Result<T> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(T::default()),
+        result => result,
+    }
+}
+
+impl<D: Disk> Record<D> {
+    /// Returns the record of a new draft, or one to [`Self::load`]. It has written nothing.
+    pub(crate) fn new(disk: D, boot_id: BootId) -> Self {
+        Self { disk, boot_id, state: Mutex::default(), is_queued: false.into() }
+    }
+
+    /// Reads what another process has left. Returns `None` if that describes no draft.
+    pub(crate) fn load(&self) -> io::Result<Option<StoredDraft>> {
+        let commit = ignore_missing_file(self.disk.read_file(Part::Commit))?;
+        let checkpoint = ignore_missing_file(self.disk.read_file(Part::Checkpoint))?;
+        let status = decode_frame(&commit).and_then(|it| postcard::from_bytes(it).ok());
+        let description = commit.get(STATUS_BYTES..).and_then(decode_frame);
+        let status: Option<Status> = status.filter(|_| description.is_some());
+        *self.state.lock() = RecordState { status, has_checkpoint: true, ..Default::default() };
+        // Unlike a commit record that was not synced, a checkpoint describes bytes that were.
+        let is_complete = status.is_some_and(|status| self.is_complete(&status));
+        let description =
+            decode_frame(&checkpoint).filter(|_| !is_complete).or(description).map(Vec::from);
+        Ok(description.map(if status.is_some() { StoredDraft::Closed } else { StoredDraft::Open }))
+    }
+
+    fn is_complete(&self, status: &Status) -> bool {
+        status.unsynced_in.is_none_or(|boot_id| boot_id == self.boot_id)
+    }
+
+    /// Returns the next step of a client with `key_id`. The commit must have started.
+    pub(crate) fn plan_step(&self, key_id: PeerId) -> Step {
+        let status = self.state.lock().status.expect("the commit has started");
+        match status.request {
+            Some(request) if request.key_id == key_id => Step::Settle(request.request_id),
+            Some(_) => Step::Recover("it may have been committed with an earlier credential"),
+            None if self.is_complete(&status) => Step::Send,
+            None => Step::Recover("the host went down during its commit, which may be applied"),
+        }
+    }
+
+    /// Makes the files outlast the draft in memory, until [`Self::remove`].
+    pub(crate) fn set_queued(&self) {
+        self.is_queued.store(true, Ordering::Relaxed);
+    }
+
+    pub(crate) fn is_queued(&self) -> bool {
+        self.is_queued.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn has_started_commit(&self) -> bool {
+        self.state.lock().status.is_some()
+    }
+
+    /// Syncs the bytes that were written before this call, and their `description`.
+    pub(crate) fn write_checkpoint(&self, description: &[u8]) -> io::Result<()> {
+        ignore_missing_file(self.disk.sync_file(Part::Data))?;
+        let mut state = self.state.lock();
+        if state.is_removed {
+            return Ok(());
+        }
+        state.has_checkpoint = true;
+        self.disk.create_file(Part::NewCheckpoint, &encode_frame(description))?;
+        self.disk.sync_file(Part::NewCheckpoint)?;
+        self.disk.rename_file(Part::NewCheckpoint, Part::Checkpoint)?;
+        self.disk.sync_directory()
+    }
+
+    /// Follows the unlink of an open file, whose bytes nobody expects after a crash.
+    pub(crate) fn remove_checkpoint(&self) -> io::Result<()> {
+        self.remove_checkpoint_files(&mut self.state.lock())
+    }
+
+    fn remove_checkpoint_files(&self, state: &mut RecordState) -> io::Result<()> {
+        if state.has_checkpoint {
+            ignore_missing_file(self.disk.remove_file(Part::NewCheckpoint))?;
+            ignore_missing_file(self.disk.remove_file(Part::Checkpoint))?;
+            state.has_checkpoint = false;
+        }
+        Ok(())
+    }
+
+    /// Precedes the commit of the draft that has `description`. After an error the commit can proceed
+    /// without a record, and [`Self::sync_commit`] tries again.
+    pub(crate) fn start_commit(&self, description: Vec<u8>) -> io::Result<()> {
+        let mut state = self.state.lock();
+        state.status = Some(Status { unsynced_in: Some(self.boot_id), request: None });
+        state.unwritten_description = Some(description);
+        self.write_commit(&mut state)
+    }
+
+    /// A partly written record is damaged, and so permits no commit.
+    fn write_commit(&self, state: &mut RecordState) -> io::Result<()> {
+        if let Some((status, description)) = state.status.zip(state.unwritten_description.as_ref())
+        {
+            let content = [encode_status(&status), encode_frame(description)].concat();
+            self.disk.create_file(Part::Commit, &content)?;
+            state.unwritten_description = None;
+        }
+        Ok(())
+    }
+
+    /// Records `request` before it is sent, or `None` once the last one can never be applied. After
+    /// an error nothing may be sent.
+    pub(crate) fn set_request(&self, request: Option<SentRequest>) -> io::Result<()> {
+        let mut state = self.state.lock();
+        let status = state.status.as_mut().expect("the commit has started");
+        if std::mem::replace(&mut status.request, request).or(request).is_none() {
+            return Ok(());
+        }
+        self.write_status(&state)
+    }
+
+    fn write_status(&self, state: &RecordState) -> io::Result<()> {
+        let Some(status) = state.status.filter(|_| state.unwritten_description.is_none()) else {
+            return Ok(());
+        };
+        self.disk.overwrite_start(Part::Commit, &encode_status(&status))?;
+        if status.unsynced_in.is_none() { self.disk.sync_file(Part::Commit) } else { Ok(()) }
+    }
+
+    /// Makes the commit outlast a power cut. It has no effect on a record that one has damaged.
+    pub(crate) fn sync_commit(&self) -> io::Result<()> {
+        let is_due = |state: &RecordState| {
+            !state.is_removed && state.status.is_some_and(|it| it.unsynced_in == Some(self.boot_id))
+        };
+        if !is_due(&self.state.lock()) {
+            return Ok(());
+        }
+        ignore_missing_file(self.disk.sync_file(Part::Data))?;
+        let mut state = self.state.lock();
+        if !is_due(&state) {
+            return Ok(());
+        }
+        self.write_commit(&mut state)?;
+        self.disk.sync_file(Part::Commit)?;
+        self.disk.sync_directory()?;
+        state.status.as_mut().expect("the commit has started").unsynced_in = None;
+        self.write_status(&state)
+    }
+
+    /// Returns whether the disk has a commit record.
+    pub(crate) fn has_commit_record(&self) -> bool {
+        let state = self.state.lock();
+        state.status.is_some() && state.unwritten_description.is_none()
+    }
+
+    /// Removes all the files. A synced commit record does not return after a power cut, because the
+    /// mount's later changes proceed from here.
+    pub(crate) fn remove(&self) -> io::Result<()> {
+        let mut state = self.state.lock();
+        if state.is_removed {
+            return Ok(());
+        }
+        // A checkpoint without its commit record would look like an open draft.
+        self.remove_checkpoint_files(&mut state)?;
+        if let Some(status) = state.status {
+            ignore_missing_file(self.disk.remove_file(Part::Commit))?;
+            if status.unsynced_in.is_none() {
+                self.disk.sync_directory()?;
+            }
+        }
+        state.is_removed = true;
+        ignore_missing_file(self.disk.remove_file(Part::Data))
+    }
+
+    /// Like [`Self::remove`], after a [`Self::load`] that has found no valid commit record.
+    pub(crate) fn remove_remains(&self) -> io::Result<()> {
+        ignore_missing_file(self.disk.remove_file(Part::Commit))?;
+        self.remove()
+    }
+}

@@ -1,0 +1,171 @@
+//! The private directory that keeps the writes of failed commits until the user removes them.
+
+pub(crate) mod commands;
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::ops::Range;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use heronfs_proto::index::UnixTime;
+use parking_lot::Mutex;
+use rangemap::RangeSet;
+use rustix::fs::{FallocateFlags, fallocate};
+use serde::{Deserialize, Serialize};
+
+use crate::private_directory::{create_private_directory, list_private_directories};
+use crate::queue::description::DraftDescription;
+use crate::queue::record::{Part, encode_frame};
+use crate::spool_directory::DraftFiles;
+
+const RECOVERY_DIRECTORY_NAME: &str = "heronfs-recovery";
+/// In the spool directory, this and the name of a recovery file are the name of its [`Origin`].
+const ORIGIN_PREFIX: &str = "origin-v1.";
+/// Leaves room in a file name for the time and for the suffix of the range list.
+const MAX_NAME_BYTES: usize = 200;
+
+#[derive(Debug)]
+pub(crate) struct RecoveryDirectory {
+    parent: PathBuf,
+    path: Mutex<PathBuf>,
+    spool_directory: PathBuf,
+    used_bytes: AtomicU64,
+}
+
+/// Where a recovery file comes from. One of release 0.2.0, or one from a full disk, has none.
+#[derive(Serialize, Deserialize)]
+struct Origin {
+    /// The hash of the cluster to which the node IDs and the versions belong.
+    cluster: u64,
+    reason: String,
+    description: DraftDescription,
+}
+
+fn get_origin_path(spool_directory: &Path, recovery_path: &Path) -> PathBuf {
+    let name = recovery_path.file_name().unwrap_or_default().to_string_lossy();
+    spool_directory.join(format!("{ORIGIN_PREFIX}{name}"))
+}
+
+/// Returns the path of the list of valid ranges of the recovery file `path`.
+fn get_list_path(path: &Path) -> PathBuf {
+    path.with_added_extension("ranges")
+}
+
+fn write_list(path: &Path, ranges: &RangeSet<u64>) -> io::Result<()> {
+    let lines = ranges.iter().map(|range| format!("{} {}\n", range.start, range.end - range.start));
+    write_new_file(path, String::from_iter(lines).as_bytes())
+}
+
+fn create_new_file(path: &Path) -> io::Result<File> {
+    File::options().write(true).create_new(true).mode(0o600).open(path)
+}
+
+/// After an error, `path` does not exist.
+fn write_new_file(path: &Path, content: &[u8]) -> io::Result<()> {
+    let mut file = create_new_file(path)?;
+    let result = file.write_all(content).and_then(|()| file.sync_all());
+    result.inspect_err(|_| _ = fs::remove_file(path))
+}
+
+impl RecoveryDirectory {
+    /// Opens this user's recovery directory in `parent`, and creates it if necessary.
+    pub(crate) fn open(parent: &Path, spool_directory: PathBuf) -> io::Result<Self> {
+        let path = create_private_directory(parent, RECOVERY_DIRECTORY_NAME).map_err(|error| {
+            let message = format!("cannot create a recovery directory in {parent:?}: {error}");
+            io::Error::new(error.kind(), message)
+        })?;
+        let (parent, path) = (parent.to_owned(), path.into());
+        let directory = Self { parent, path, spool_directory, used_bytes: 0.into() };
+        directory.measure_usage();
+        Ok(directory)
+    }
+
+    /// Removes the origins of the recovery files that a user has removed.
+    pub(crate) fn remove_unused_origins(&self) {
+        let directories = list_private_directories(&self.parent, RECOVERY_DIRECTORY_NAME);
+        for entry in fs::read_dir(&self.spool_directory).into_iter().flatten().flatten() {
+            if let Some(name) = entry.file_name().to_string_lossy().strip_prefix(ORIGIN_PREFIX)
+                && directories.iter().all(|directory| !directory.join(name).exists())
+            {
+                let _ = fs::remove_file(entry.path());
+            }
+        }
+    }
+
+    /// Returns the result of the last [`Self::measure_usage`].
+    pub(crate) fn get_used_bytes(&self) -> u64 {
+        self.used_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Returns the disk space that the files occupy, in bytes.
+    pub(crate) fn measure_usage(&self) -> u64 {
+        let entries = fs::read_dir(&*self.path.lock()).into_iter().flatten();
+        let used_bytes =
+            entries.filter_map(|entry| Some(entry.ok()?.metadata().ok()?.blocks() * 512)).sum();
+        self.used_bytes.store(used_bytes, Ordering::Relaxed);
+        used_bytes
+    }
+
+    /// Keeps `file`, the data of `files`, durably as `TIME-NAME`, and returns that path. `valid_ranges`
+    /// go to `TIME-NAME.ranges`, as one line of offset and length each. If the disk has no room for that
+    /// list, they go to the log, and the name ends in `.partial`.
+    pub(crate) fn save_file(
+        &self,
+        files: &DraftFiles,
+        mut file: &File,
+        description: &DraftDescription,
+        reason: &str,
+        valid_ranges: Option<&RangeSet<u64>>,
+    ) -> io::Result<PathBuf> {
+        let directory = create_private_directory(&self.parent, RECOVERY_DIRECTORY_NAME)?;
+        self.path.lock().clone_from(&directory);
+        let name = description.get_file_name();
+        let name = &name[..name.floor_char_boundary(MAX_NAME_BYTES)];
+        let mut path = directory.join(format!("{}-{name}", UnixTime::now().0));
+        if let Some(ranges) = valid_ranges
+            && let Err(error) = write_list(&get_list_path(&path), ranges)
+        {
+            path.add_extension("partial");
+            tracing::error!(?path, %error, ?ranges, "cannot list the valid ranges of a recovery file");
+        }
+        // A rename needs no space. It fails if a user has emptied the spool directory.
+        if fs::rename(files.get_path(Part::Data), &path).is_err() {
+            io::copy(&mut file, &mut create_new_file(&path)?)?;
+        }
+        let mut description = description.clone();
+        description.layout.checksums = None;
+        let cluster = files.run.name.owner.cluster;
+        let origin = Origin { cluster, reason: reason.to_owned(), description };
+        let content = encode_frame(&postcard::to_stdvec(&origin).expect("an origin is encodable"));
+        let result = write_new_file(&get_origin_path(&self.spool_directory, &path), &content);
+        let sync_path = |path: &Path| File::open(path)?.sync_all();
+        let results = [&path, &directory, &self.spool_directory].map(|path| sync_path(path));
+        if let Err(error) = results.into_iter().fold(result, Result::and) {
+            tracing::warn!(?path, %error, "cannot sync a recovery file or record its origin");
+        }
+        self.measure_usage();
+        let (recovery_path, remote_path) = (path.display(), &origin.description.display_path);
+        tracing::error!(path = remote_path, error = %reason, %recovery_path, "cannot commit a file; its writes are kept");
+        Ok(path)
+    }
+
+    /// Follows an attempt to fill the `gaps` of the recovery file `path` through `file`. Removes its
+    /// list if `is_filled`, and otherwise what was filled.
+    pub(crate) fn finish_filling(
+        &self,
+        path: &Path,
+        file: &File,
+        gaps: &[Range<u64>],
+        is_filled: bool,
+    ) {
+        if is_filled && file.sync_all().is_ok() {
+            let _ = fs::remove_file(get_list_path(path));
+        } else {
+            let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+            gaps.iter().for_each(|gap| _ = fallocate(file, flags, gap.start, gap.end - gap.start));
+        }
+        self.measure_usage();
+    }
+}
