@@ -18,7 +18,7 @@ fn clone_does_not_count_as_a_third_copy() {
     }
     assert_eq!(
         cluster.put("refused", 1).map_err(|error| error.kind()),
-        Err(ErrorKind::Unavailable)
+        Err(ErrorKind::NoSpace)
     );
     assert_eq!(cluster.read("refused").unwrap(), None);
     assert_eq!(cluster.read("file").unwrap(), Some(file));
