@@ -218,6 +218,8 @@ fn run_return(
     let last_time = wait_until_settled(campus, settle_timeout, |it| it.last_out_of_range_time);
     let settle_seconds = last_time.saturating_sub(end_time).as_secs_f64().ceil();
     report.check_figure("return_settle_seconds", settle_seconds, MAX_SETTLE_SECONDS);
+    let range_time = campus.last_out_of_range_time.saturating_sub(end_time);
+    report.add_figure("return_range_seconds", range_time.as_secs_f64().ceil());
     let counters = campus.simulation.counters();
     let pull_count = counters.pulled_chunk_count - start_counters.pulled_chunk_count;
     report.add_figure("return_pull_tb", convert_to_terabytes(pull_count));
