@@ -13,7 +13,7 @@ use heronfs_proto::control::{Answer, Location, PeerMessage, Request, Response};
 use heronfs_proto::replica::*;
 use heronfs_proto::ring::{PeerInfo, RingBody, RingMessage};
 use heronfs_proto::{BootTime, ClusterParameters, Incarnation, SegmentId};
-use heronfs_replica::ReplicaConfig;
+use heronfs_replica::{ChunkReadResult, ReplicaConfig};
 use heronfs_ring::RingConfig;
 use libfuzzer_sys::fuzz_target;
 use serde::{Deserialize, Serialize};
@@ -50,7 +50,7 @@ fn build_ring_message(sender: u8, body: RingBody) -> PeerMessage {
 }
 
 fn build_replica_message(body: ReplicaBody) -> PeerMessage {
-    PeerMessage::Replica(ReplicaMessage { incarnation: Incarnation(1), body })
+    PeerMessage::Replica(ReplicaMessage { incarnation: Incarnation(1), body, epochs: Vec::new() })
 }
 
 /// A peer whose neighbors answer probes and whose disk completes every operation.
@@ -142,8 +142,11 @@ impl Harness {
             PeerOutput::Delete(segment_id, chunks) => {
                 return Some(PeerInput::DeleteFinished(segment_id, chunks));
             }
-            PeerOutput::Verify(verify_id, _, chunks) => {
-                return Some(PeerInput::VerifyFinished(verify_id, chunks));
+            PeerOutput::ReadChunks(read) => {
+                let chunk_ids = read.segment_id.list_chunks(read.chunks);
+                let hashes = chunk_ids.map(|id| (id, heronfs_proto::Hash([0; 32]))).collect();
+                let result = ChunkReadResult { id: read.id, hashes, intact: read.chunks_to_verify };
+                return Some(PeerInput::ChunksRead(result));
             }
             _ => {}
         }
@@ -171,7 +174,7 @@ impl Harness {
                 );
             }
             Action::Witness(sender, confirmed, verified) => {
-                let reply = WitnessReply { nonce: self.witness_nonce, confirmed, verified };
+                let reply = WitnessReply { nonce: self.witness_nonce, confirmed, verified, digest: None };
                 self.deliver_message(sender, build_replica_message(ReplicaBody::Witness(reply)));
             }
             Action::Request(caller, request) => self.deliver_input(PeerInput::Request(

@@ -38,7 +38,7 @@ fn build_allocation(requested_at: BootTime) -> Allocation {
 }
 
 fn reply_from_index(result: Result<Reply, IndexError>) -> CallResult {
-    Some(Ok(Response::Index(IndexResponse { sequence: 5, result })))
+    Some(Ok(Response::Index(IndexResponse { sequence: 5, result, epochs: None })))
 }
 
 /// Peers 0 to 2 are voters. Peers 10 to 15 are the placement, and 20 and 21 hold repaired copies.
@@ -79,8 +79,11 @@ fn answer_call(target: Target, request: &Request) -> CallResult {
 /// was sent. `override_call` returns `None` for the calls that succeed.
 fn run_commit(override_call: impl Fn(u16, &Request) -> Option<CallResult>) -> (u8, bool) {
     let mut driver = ScriptedDriver::default();
-    let copies =
-        SegmentCopies { chunks: 0b11, holders: list_contacts(10..16).into_iter().collect() };
+    let copies = SegmentCopies {
+        chunks: 0b11,
+        holders: list_contacts(10..16).into_iter().collect(),
+        ..Default::default()
+    };
     let copies = BTreeMap::from([(SegmentId { blob_id: BLOB_ID, index: 0 }, copies)]);
     let mutations = vec![Mutation::ConfirmRecovery];
     let call =
@@ -152,8 +155,11 @@ fn stalled_batch_with_a_failed_mutation_confirms_the_chunks_of_the_others_again(
     let entry = Entry { size: 1, blobs, ..Entry::new(VersionId(1), EntryKind::File, UnixTime(0)) };
     let run_batch = |lost_id: BlobId| {
         let (mut driver, mut is_sent) = (ScriptedDriver::default(), false);
-        let copies =
-            SegmentCopies { chunks: 1, holders: list_contacts(10..16).into_iter().collect() };
+        let copies = SegmentCopies {
+            chunks: 1,
+            holders: list_contacts(10..16).into_iter().collect(),
+            ..Default::default()
+        };
         let copies =
             blob_ids.map(|blob_id| (SegmentId { blob_id, index: 0 }, copies.clone())).into();
         let mutations = vec![Mutation::ConfirmRecovery; 2];
@@ -211,7 +217,8 @@ fn holders_that_the_client_cannot_reach_are_confirmed_through_another() {
 #[test]
 fn copies_that_are_not_yet_gossiped_are_confirmed_without_a_delay() {
     let mut driver = ScriptedDriver::default();
-    let copies = SegmentCopies { chunks: 0b11, holders: [build_contact(10)].into() };
+    let copies =
+        SegmentCopies { chunks: 0b11, holders: [build_contact(10)].into(), ..Default::default() };
     let copies = BTreeMap::from([(SegmentId { blob_id: BLOB_ID, index: 0 }, copies)]);
     let check = CopyCheck::new(driver.now, &create_router(), copies, driver.now + TIMEOUT);
     let outcome = driver.run_procedure(check, |_, target, request| match request {
@@ -230,7 +237,7 @@ fn copies_in_both_parts_of_a_split_ring_are_confirmed() {
     let (mut driver, seeds) = (ScriptedDriver::default(), list_contacts([0, 100]));
     let router = Router::new(seeds.iter().map(|seed| seed.address).collect());
     (0..3).for_each(|index| router.record_reply(driver.now, build_contact(index).into()));
-    let copies = SegmentCopies { chunks: 0b11, holders: BTreeSet::new() };
+    let copies = SegmentCopies { chunks: 0b11, holders: BTreeSet::new(), ..Default::default() };
     let copies = BTreeMap::from([(SegmentId { blob_id: BLOB_ID, index: 0 }, copies)]);
     let check =
         CopyCheck::new(driver.now, &router, copies, driver.now + Splice::CONFIRMATION_TIMEOUT);
@@ -258,8 +265,11 @@ fn thousands_of_segments_are_confirmed_over_a_slow_link() {
     const SEGMENT_TRANSFER_TIME: Duration = Duration::from_micros(250);
     let run_check = |lost_index: Option<u32>| {
         let (mut driver, mut link_free_at) = (ScriptedDriver::default(), BootTime::ZERO);
-        let copies =
-            SegmentCopies { chunks: 1, holders: list_contacts(10..16).into_iter().collect() };
+        let copies = SegmentCopies {
+            chunks: 1,
+            holders: list_contacts(10..16).into_iter().collect(),
+            ..Default::default()
+        };
         let copies = (0..5000).map(|index| (SegmentId { blob_id: BLOB_ID, index }, copies.clone()));
         let deadline = driver.now + TIMEOUT;
         let mut check = CopyCheck::new(driver.now, &create_router(), copies.collect(), deadline);
@@ -595,14 +605,48 @@ fn write_needs_no_repair_if_a_holder_stalls_and_a_skipped_one_is_healthy() {
             break outcome.unwrap();
         }
     };
+    let hashes = blob.copies.values().next().unwrap().hashes.clone();
     let check = CopyCheck::new(driver.now, &router, blob.copies, driver.now + TIMEOUT);
     let outcome =
         driver.run_procedure(check, |_, target, request| match (target.address.port(), request) {
-            (12, _) | (_, Request::RelayConfirmation(..)) => None,
-            (port, Request::ConfirmCopies(_)) => {
-                Some(Ok(Response::Copies(vec![bitmaps.get(&port).copied().unwrap_or(0)])))
+            (12, _) | (_, Request::RelayComparison(..)) => None,
+            (port, Request::CompareCopies(_)) => {
+                let held = bitmaps.get(&port).copied().unwrap_or(0);
+                Some(Ok(Response::ComparedCopies(vec![(held, hashes.compute_digest(held))])))
             }
             _ => answer_call(target, request),
         });
     outcome.expect("the write depends on a repair");
+}
+
+#[test]
+fn holder_counts_only_with_the_expected_content_unless_its_release_cannot_compare() {
+    let segment_id = SegmentId { blob_id: BLOB_ID, index: 0 };
+    let build_hashes = |marker| -> heronfs_proto::SegmentHashes {
+        segment_id.list_chunks(0b11).map(|chunk_id| (chunk_id, Hash([marker; 32]))).collect()
+    };
+    // Holders 10 and 11 have the content, and the marker is that of all other peers.
+    for (other_marker, is_confirmed) in [(Some(1), true), (Some(2), false), (None, true)] {
+        let holders = list_contacts(10..16).into_iter().collect();
+        let copies =
+            [(segment_id, SegmentCopies { chunks: 0b11, holders, hashes: build_hashes(1) })];
+        let mut driver = ScriptedDriver::default();
+        let check =
+            CopyCheck::new(driver.now, &create_router(), copies.into(), driver.now + TIMEOUT);
+        let outcome = driver.run_procedure(check, |_, target, request| {
+            let marker = if target.address.port() < 12 { Some(1) } else { other_marker };
+            match (request, marker) {
+                (Request::CompareCopies(_), Some(marker)) => {
+                    let digest = build_hashes(marker).compute_digest(0b11);
+                    Some(Ok(Response::ComparedCopies(vec![(0b11, digest)])))
+                }
+                (Request::CompareCopies(_), None) => {
+                    Some(Err(CallError::Unsupported(String::new())))
+                }
+                (Request::RelayComparison(..), _) => None,
+                _ => answer_call(target, request),
+            }
+        });
+        assert_eq!(outcome.is_ok(), is_confirmed, "{other_marker:?}: {outcome:?}");
+    }
 }

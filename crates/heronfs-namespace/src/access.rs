@@ -91,7 +91,7 @@ impl<T: Table> State<T> {
                 self.check_root_group()?;
                 check_role(identity, &[Role::Admin, Role::Peer])
             }
-            Query::GetBlobStatuses(_) => check_role(identity, &[Role::Admin, Role::Peer]),
+            Query::GetBlobStatuses(_) | Query::GetSegmentHashes(_) => check_role(identity, &[Role::Admin, Role::Peer]),
             _ => self.check_access(identity, Access::Read),
         }
     }
@@ -148,7 +148,7 @@ impl<T: Table> State<T> {
             Ok(_) => {}
             Err(error) => self.hide_volume(identity, error)?,
         }
-        Ok(IndexResponse { sequence: self.header.sequence, result })
+        Ok(IndexResponse { sequence: self.header.sequence, result, epochs: None })
     }
 
     /// Replaces `error` if it would tell a user without a grant the name of a volume, or that one

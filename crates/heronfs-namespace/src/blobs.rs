@@ -8,7 +8,8 @@ use heronfs_proto::index::{
     UploadRequest,
 };
 use heronfs_proto::{
-    Access, BlobId, CHUNKS_PER_SEGMENT, Capability, Identity, MAX_CHUNKS_PER_BLOB, PeerId,
+    Access, BlobId, CHUNKS_PER_SEGMENT, Capability, Hash, Identity, MAX_CHUNKS_PER_BLOB, PeerId,
+    SegmentId,
 };
 
 use crate::ReplayRules;
@@ -43,8 +44,8 @@ impl<T: Table> State<T> {
         })
     }
 
-    /// A blob is dead only if this state allocated it or superseded its epoch, and does not list it.
-    /// No later command can list it, so no tombstone is needed.
+    /// A blob is dead only if this state allocated it, or has confirmed the loss of the log that did,
+    /// and does not list it. No later command can list it, so no tombstone is needed.
     pub fn get_blob_status(&self, blob_id: BlobId) -> Result<BlobStatus> {
         let header = &self.header;
         let is_allocated = blob_id.volume_id == self.get_volume()?.volume_id
@@ -58,6 +59,17 @@ impl<T: Table> State<T> {
             Some(BlobRecord::Live { .. }) => BlobStatus::Live,
             None if is_allocated && !is_suspended => BlobStatus::Dead,
             None => BlobStatus::Unknown,
+        })
+    }
+
+    /// Returns the status of the segment's blob, and the hashes of the segment if that is live.
+    pub fn get_segment_hashes(&self, segment_id: SegmentId) -> Result<(BlobStatus, Vec<Hash>)> {
+        let SegmentId { blob_id, index } = segment_id;
+        Ok(match self.get_blob_status(blob_id)? {
+            BlobStatus::Live => {
+                (BlobStatus::Live, self.get(&keys::hash_page(blob_id, index))?.unwrap_or_default())
+            }
+            status => (status, Vec::new()),
         })
     }
 

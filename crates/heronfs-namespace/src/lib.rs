@@ -10,6 +10,7 @@ mod children;
 mod command;
 mod discard_scan;
 mod discardable;
+mod epochs;
 mod error;
 mod files;
 #[cfg(test)]
@@ -38,8 +39,6 @@ mod subtree_bounds;
 mod tree;
 mod validation;
 mod volume_deletion;
-
-use std::collections::BTreeSet;
 
 use heronfs_proto::index::{DeletedVolume, IndexResponse, Query, UnixTime};
 use heronfs_proto::path::Name;
@@ -132,7 +131,7 @@ impl Namespace {
         state.save_header()?;
         let response = match command.get_request() {
             Some((identity, _)) => state.build_response(identity, result)?,
-            None => IndexResponse { sequence: state.header.sequence, result },
+            None => IndexResponse { sequence: state.header.sequence, result, epochs: None },
         };
         Ok((response, state.list_grant_removals(grants)?))
     }
@@ -146,7 +145,11 @@ impl Namespace {
     ) -> Result<IndexResponse, StorageError> {
         let state = self.load_state(transaction)?;
         let result = error::split_failure(state.answer_query(identity, query))?;
-        state.build_response(identity, result)
+        let epochs = query.can_delete_data().then(|| state.get_epochs()).flatten();
+        Ok(IndexResponse {
+            epochs: epochs.map(Box::new),
+            ..state.build_response(identity, result)?
+        })
     }
 
     /// Returns whether the leader should propose `command`, a [`Operation::Maintain`] of its
@@ -172,13 +175,8 @@ impl Namespace {
     /// Returns the superseded epochs and then the current one. A recovery at level 1 did not
     /// record its predecessor, so its epoch counts as 0, which every later one supersedes.
     pub fn list_epochs(&self, transaction: &ReadTransaction) -> Result<Vec<u64>, StorageError> {
-        let header = self.load_state(transaction)?.header;
-        let is_level_2 = header.blob_counts.get(&0) == Some(&u64::MAX);
-        let current = if is_level_2 { header.epoch } else { 0 };
-        let mut superseded = BTreeSet::from_iter(header.blob_counts.into_keys());
-        superseded.insert(header.epoch);
-        superseded.remove(&current);
-        Ok(superseded.into_iter().chain([current]).collect())
+        let epochs = self.load_state(transaction)?.list_epochs();
+        Ok([epochs.superseded, vec![epochs.current]].concat())
     }
 
     /// Returns whether `command` would end another client's name reservation that has timed out.

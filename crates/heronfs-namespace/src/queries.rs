@@ -86,6 +86,12 @@ impl<T: Table> State<T> {
                 let statuses = blob_ids.iter().map(|&blob_id| self.get_blob_status(blob_id));
                 Reply::BlobStatuses(statuses.collect::<Result<_>>()?)
             }
+            Query::GetSegmentHashes(segment_ids) => {
+                let max_count = MAX_HASH_COUNT as u64 / u64::from(CHUNKS_PER_SEGMENT);
+                check_limit("the number of segments", segment_ids.len() as u64, max_count)?;
+                let segments = segment_ids.iter().map(|&id| self.get_segment_hashes(id));
+                Reply::SegmentHashes(segments.collect::<Result<_>>()?)
+            }
             Query::FindLockConflict { node_id, session_id, mode } => {
                 Reply::LockConflict(self.find_lock_conflict(*node_id, *session_id, *mode)?)
             }

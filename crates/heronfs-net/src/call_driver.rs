@@ -7,7 +7,7 @@ use futures::future::{AbortHandle, Abortable, BoxFuture, abortable};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use heronfs_proto::BootTime;
-use heronfs_proto::control::{CallError, Response};
+use heronfs_proto::control::{CallError, Request, Response};
 use heronfs_routing::{CallId, Output, Procedure, Router};
 
 use crate::pool::ControlPool;
@@ -26,6 +26,22 @@ impl<'a> CallDriver<'a> {
     /// Creates a driver for one procedure that uses `router`.
     pub fn new(pool: &'a ControlPool, router: &'a Router) -> Self {
         Self { pool, router, calls: FuturesUnordered::new(), abort_handles: BTreeMap::new() }
+    }
+
+    /// Sends `request` to `holder`. If that has release 0.2.0, which cannot compare content, a
+    /// [`Request::CompareCopies`] is repeated as a [`Request::ConfirmCopies`].
+    pub async fn confirm_copies(
+        self,
+        holder: heronfs_proto::Contact,
+        request: Request,
+    ) -> Result<Response, CallError> {
+        match (self.pool.call(holder, request.clone()).await, request) {
+            (Err(CallError::Unsupported(_)), Request::CompareCopies(digests)) => {
+                let segment_ids = digests.into_iter().map(|(segment_id, _)| segment_id).collect();
+                self.pool.call(holder, Request::ConfirmCopies(segment_ids)).await
+            }
+            (result, _) => result,
+        }
     }
 
     /// Runs `procedure` until it finishes.

@@ -13,5 +13,6 @@ pub mod uptime;
 pub use config::{MAX_ZONE_BYTES, PeerConfig};
 pub use driver::{PeerError, run};
 pub use peer_core::{
-    CoreConfig, HostState, PeerCore, PeerFault, PeerInput, PeerOutput, RequestToken, StoredHistory,
+    CheckedCopies, CoreConfig, HostState, PeerCore, PeerFault, PeerInput, PeerOutput, RequestToken,
+    StoredHistory,
 };

@@ -113,9 +113,11 @@ impl Cluster {
                     request => request,
                 };
                 let response = match request {
-                    Request::Index { .. } => {
-                        Response::Index(IndexResponse { sequence: 1, result: Ok(Reply::Done) })
-                    }
+                    Request::Index { .. } => Response::Index(IndexResponse {
+                        sequence: 1,
+                        result: Ok(Reply::Done),
+                        epochs: None,
+                    }),
                     _ => self.call_peer(target.address.port().into(), Role::Peer, request),
                 };
                 self.send_input(index, PeerInput::Response(call_id, Ok(response)));

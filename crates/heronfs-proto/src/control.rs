@@ -12,7 +12,7 @@ use crate::replica::ReplicaMessage;
 use crate::ring::RingMessage;
 use crate::{
     ChunkBitmap, Contact, FeatureLevel, FeatureLevels, Identity, PeerId, Revocations, RingKey,
-    SegmentId,
+    SegmentDigest, SegmentId,
 };
 
 /// A one-way message between peers. Delivery is at most once. Messages to one peer stay in order
@@ -128,6 +128,12 @@ pub enum Request {
     /// The transport sends an [`Self::Index`] in this form if it needs a feature level above 2, so
     /// that a peer of an earlier release refuses it instead of skipping the fields of that level.
     IndexAtLevel(FeatureLevel, RingKey, IndexRequest, Duration),
+    /// Like [`Self::ConfirmCopies`], with the content that the caller expects. The reply is
+    /// [`Response::ComparedCopies`].
+    CompareCopies(Vec<(SegmentId, SegmentDigest)>),
+    /// Like [`Self::RelayConfirmation`], for [`Self::CompareCopies`]. The reply of a holder of release
+    /// 0.2.0 is [`Response::Copies`].
+    RelayComparison(PeerId, Vec<(SegmentId, SegmentDigest)>),
 }
 
 impl Request {
@@ -195,6 +201,9 @@ pub enum Response {
     },
     /// The feature levels of the peer.
     FeatureLevels(FeatureLevels),
+    /// The reply to [`Request::CompareCopies`]: for each segment, the chunks as in [`Self::Copies`],
+    /// and the digest of those that the caller's digest covers.
+    ComparedCopies(Vec<(ChunkBitmap, SegmentDigest)>),
 }
 
 /// A call ended without a [`Response`].

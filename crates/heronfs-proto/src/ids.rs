@@ -93,6 +93,16 @@ impl PeerId {
 }
 
 impl VolumeId {
+    /// Returns the ID that stands for whichever volume has the index group at `group`.
+    pub fn from_group(group: RingKey) -> Self {
+        Self(u128::from(group.0) << 64)
+    }
+
+    /// Returns the ID that stands for the root group.
+    pub fn root_group() -> Self {
+        Self::from_group(RingKey::root_group())
+    }
+
     /// Builds the ID of the volume `name` from a random `nonce`.
     pub fn new(name: &str, nonce: u64) -> Self {
         Self(u128::from(RingKey::from_volume_name(name).0) << 64 | u128::from(nonce))
@@ -119,7 +129,7 @@ pub struct BlobId {
     pub volume_id: VolumeId,
     /// The index epoch, which changes only in a forced recovery.
     pub epoch: u64,
-    /// The sequence number within the epoch.
+    /// The sequence number within the epoch. From feature level 3, each recovery skips some.
     pub sequence: u64,
 }
 

@@ -151,11 +151,14 @@ pub struct IndexResponse {
     pub sequence: u64,
     /// The result.
     pub result: Result<Reply, IndexError>,
+    /// If [`Query::can_delete_data`] and a recovery was ever forced, the epochs of the state.
+    #[serde(default)]
+    pub epochs: Option<Box<crate::Epochs>>,
 }
 
 impl From<IndexError> for IndexResponse {
     fn from(error: IndexError) -> Self {
-        Self { sequence: 0, result: Err(error) }
+        Self { sequence: 0, result: Err(error), epochs: None }
     }
 }
 
@@ -269,4 +272,6 @@ pub enum Reply {
     ByteCount(u64),
     /// The IDs of nodes, ascending.
     NodeIds(Vec<NodeId>),
+    /// For each segment of the request, the status of its blob and, if that is live, its hashes.
+    SegmentHashes(Vec<(BlobStatus, Vec<Hash>)>),
 }

@@ -3,7 +3,9 @@
 pub mod admin;
 pub mod codec;
 pub mod consensus;
+mod content;
 pub mod control;
+mod epochs;
 mod feature_level;
 mod geometry;
 pub mod hash_tree;
@@ -17,6 +19,8 @@ pub mod ring;
 mod time;
 pub mod transfer;
 
+pub use content::*;
+pub use epochs::*;
 pub use feature_level::*;
 pub use geometry::*;
 pub use hash_tree::Hash;

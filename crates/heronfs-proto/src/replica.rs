@@ -7,7 +7,10 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::ring::PeerInfo;
-use crate::{ChunkBitmap, Contact, Incarnation, RingKey, SegmentId};
+use crate::{ChunkBitmap, Contact, Incarnation, RingKey, SegmentDigest, SegmentId, VolumeId};
+
+/// The largest length of [`ReplicaMessage::epochs`].
+pub const MAX_ANNOUNCED_EPOCHS: usize = 256;
 
 /// A gossip or witness message.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,6 +19,10 @@ pub struct ReplicaMessage {
     pub incarnation: Incarnation,
     /// The content.
     pub body: ReplicaBody,
+    /// If [`ReplicaBody::carries_epochs`], the sender's current epoch of each volume whose recovery
+    /// was forced.
+    #[serde(default)]
+    pub epochs: Vec<(VolumeId, u64)>,
 }
 
 /// The content of a [`ReplicaMessage`].
@@ -51,6 +58,18 @@ pub enum ReplicaBody {
     RequestPage(PageId),
     /// The sender has stored no chunk lately only because its sources are busy, so its claims stand.
     RenewClaims,
+    /// The receiver's copy may have other content than the index lists, so it should compare them.
+    ReportMismatch(SegmentId),
+}
+
+impl ReplicaBody {
+    /// Returns whether the message has [`ReplicaMessage::epochs`]: it is a digest, or has a dead flag.
+    pub fn carries_epochs(&self) -> bool {
+        match self {
+            Self::Update(update) => update.segments.iter().any(|(_, state)| state.flags.is_dead),
+            body => matches!(body, Self::Digest(_)),
+        }
+    }
 }
 
 /// One page of a snapshot.
@@ -110,7 +129,7 @@ pub struct SegmentFlags {
     pub is_dropping: bool,
     /// The peer is outside the segment's swarm.
     pub is_guest: bool,
-    /// The index has committed that the blob is dead.
+    /// The index has told the peer that the blob is dead. For a receiver that is only a hint.
     pub is_dead: bool,
 }
 
@@ -141,6 +160,9 @@ pub struct WitnessRequest {
     /// Another peer should replace the copy, even if [`ReplicaBody::Moved`] is lost.
     #[serde(default)]
     pub is_move: bool,
+    /// The marked chunks, whose digest the reply must have. Release 0.2.0 names none.
+    #[serde(default)]
+    pub marked: ChunkBitmap,
 }
 
 /// The copies of a witness at a time after the mark.
@@ -152,6 +174,9 @@ pub struct WitnessReply {
     pub confirmed: ChunkBitmap,
     /// The chunks that were re-hashed for this request.
     pub verified: ChunkBitmap,
+    /// The content of the witness's copies of the marked chunks. Release 0.2.0 sends none.
+    #[serde(default)]
+    pub digest: Option<SegmentDigest>,
 }
 
 /// The keys clockwise from `after`, exclusive, to `last`, inclusive. If the two are equal, all keys.

@@ -1,28 +1,31 @@
 //! The state machine: dispatches inputs and timers, then evaluates the segments that they touched.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use fixedbitset::FixedBitSet;
-use heronfs_proto::codec::decode;
-use heronfs_proto::replica::{KeyRange, ReplicaBody, ReplicaMessage};
-use heronfs_proto::{BootTime, ChunkBitmap, ChunkId, PeerId, RingKey, SegmentId};
+use heronfs_proto::replica::{KeyRange, MAX_ANNOUNCED_EPOCHS, ReplicaBody, ReplicaMessage};
+use heronfs_proto::{BootTime, ChunkBitmap, ChunkId, PeerId, RingKey, SegmentId, VolumeId};
 use heronfs_ring::{DownReason, PeerInfo, RingEvent, SWARM_PEERS_PER_SIDE, View};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::backoff::Deadline;
+use crate::chunk_reads::ChunkReads;
 use crate::drop::Drops;
+use crate::epochs::{KnownEpochs, build_probe_id};
 use crate::eviction::Eviction;
 use crate::gossip::{Publisher, Subscriber, get_local_range};
 use crate::guest::Guest;
 use crate::host_lag::HostLag;
+use crate::index_checks::IndexChecks;
 use crate::outbox::Outbox;
 use crate::plan::rank::PeerClass;
 use crate::pull::Pulls;
 use crate::reclaim::Reclaim;
 use crate::segment::FillState;
+use crate::stored_metadata::{Marker, decode_fill_state};
 use crate::summary::Totals;
 use crate::table::SegmentTable;
 use crate::{DeleteReason, ReplicaConfig, ReplicaInput, ReplicaOutput};
@@ -62,6 +65,11 @@ pub struct ReplicaControl {
     pub(crate) eviction: Eviction,
     pub(crate) guest: Guest,
     pub(crate) reclaim: Reclaim,
+    pub(crate) checks: IndexChecks,
+    pub(crate) epochs: KnownEpochs,
+    pub(crate) reads: ChunkReads,
+    /// The segments that have a [`Marker::Uncompared`].
+    pub(crate) uncompared_ids: BTreeSet<SegmentId>,
     pub(crate) totals: Totals,
     pub(crate) lag: HostLag,
     /// The time of the next turn to start the pulls or drops of segments.
@@ -115,6 +123,10 @@ impl ReplicaControl {
             eviction: Eviction::default(),
             guest: Guest::default(),
             reclaim: Reclaim::new(now),
+            checks: IndexChecks::default(),
+            epochs: KnownEpochs::default(),
+            reads: ChunkReads::default(),
+            uncompared_ids: BTreeSet::new(),
             totals: Totals::default(),
             lag: HostLag::default(),
             start_deadline: Deadline::default(),
@@ -138,12 +150,22 @@ impl ReplicaControl {
             let index = control.table.find_or_insert(segment_id);
             control.table[index].held = held;
         }
-        for (segment_id, bytes) in metadata {
-            let index = control.table.find_or_insert(segment_id);
-            // Filling is the safe replacement for metadata that cannot be read.
-            let filling = FillState { is_filling: true, below_target_since: None };
-            control.table[index].fill = decode(&bytes).unwrap_or(filling);
+        for (key, bytes) in metadata {
+            match Marker::from_key(key) {
+                Some(Marker::Uncompared(segment_id)) => {
+                    control.uncompared_ids.insert(segment_id);
+                    control.checks.request_hashes(segment_id);
+                }
+                Some(Marker::Epoch { volume_id, epoch, is_superseded }) => {
+                    control.epochs.insert_epoch((volume_id, epoch), is_superseded);
+                }
+                None => {
+                    let index = control.table.find_or_insert(key);
+                    control.table[index].fill = decode_fill_state(&bytes);
+                }
+            }
         }
+        control.outbox.epochs = control.epochs.list_current();
         for peer in view.list_neighbors() {
             control.handle_ring_event(now, view, RingEvent::Up(peer.clone()));
         }
@@ -183,12 +205,15 @@ impl ReplicaControl {
                 activity.deferred_deletes &= !chunks;
                 self.delete_chunks(index, deferred, DeleteReason::Lost);
             }
-            ReplicaInput::VerifyFinished(verify_id, intact) => {
-                self.finish_verification(view, verify_id, intact)
+            ReplicaInput::ChunksRead(result) => self.finish_read(now, view, result),
+            ReplicaInput::IndexChecked(check, answer) => {
+                self.finish_index_check(now, check, answer)
             }
-            ReplicaInput::BlobsChecked { blob_ids, dead_blob_ids } => {
-                self.finish_check(now, &blob_ids, &dead_blob_ids)
+            ReplicaInput::CompareSegment(segment_id) => self.request_comparison(segment_id),
+            ReplicaInput::CheckEpoch(group) => {
+                self.checks.request_urgent_status(build_probe_id(VolumeId::from_group(group)))
             }
+            ReplicaInput::VolumeDeleted(volume_id) => self.handle_volume_deletion(volume_id),
             ReplicaInput::SwarmFound(key, members) => self.handle_swarm(now, view, key, &members),
         }
         self.run_pending_work(now, view);
@@ -235,7 +260,7 @@ impl ReplicaControl {
         self.next_timeout
     }
 
-    fn update_next_timeout(&mut self, now: BootTime) {
+    pub(crate) fn update_next_timeout(&mut self, now: BootTime) {
         let deadlines = [
             self.view_deadline.0,
             self.news_deadline.0,
@@ -245,6 +270,7 @@ impl ReplicaControl {
             self.get_batch_deadline().filter(|_| self.view_deadline.0.is_none()),
             self.subscriber.poll_timeout().filter(|_| self.view_deadline.0.is_none()),
             Some(self.publisher.poll_timeout()),
+            self.checks.poll_timeout().filter(|_| self.view_deadline.0.is_none()),
             self.drops.poll_timeout(),
             self.eviction.deadline.0,
             self.guest.poll_timeout(),
@@ -259,8 +285,8 @@ impl ReplicaControl {
     /// or a drop of the chunk is in progress. Otherwise `UploadFinished` must follow.
     pub fn begin_upload(&mut self, now: BootTime, view: &View, chunk_id: ChunkId) -> bool {
         let index = self.table.find_or_insert(chunk_id.segment_id());
-        let is_dead = self.table[index].is_dead;
         let activity = self.table[index].activity_mut();
+        let is_dead = activity.dead_notice_deadline.is_some();
         let blocked = activity.marked | activity.deleting | activity.invalidated;
         let is_accepted = !is_dead && blocked & chunk_id.bit() == 0;
         if is_accepted {
@@ -277,6 +303,10 @@ impl ReplicaControl {
         if let Some(position) = uploads.iter().position(|&bit| bit == chunk_id.bit()) {
             uploads.swap_remove(position);
             self.finish_transfer(index, chunk_id.bit(), is_stored, true);
+            // The store refuses other content under the ID of a chunk that it has.
+            if !is_stored && self.table[index].held & chunk_id.bit() != 0 {
+                self.request_comparison(chunk_id.segment_id());
+            }
         }
     }
 
@@ -296,7 +326,7 @@ impl ReplicaControl {
         self.evaluate_dirty_segments(now, view);
         self.start_pulls(now, view);
         self.publisher.flush_if_full(now, &mut self.outbox);
-        self.reclaim.start_requests(&mut self.outbox);
+        self.start_index_checks(now, view);
     }
 
     /// Returns whether the pulls or the drop of a segment may start now.
@@ -434,7 +464,7 @@ impl ReplicaControl {
         now: BootTime,
         view: &View,
         sender_id: PeerId,
-        message: ReplicaMessage,
+        mut message: ReplicaMessage,
     ) {
         if let ReplicaBody::Register(peer) = message.body {
             if peer.peer_id() == sender_id && sender_id != view.local().peer_id() {
@@ -446,6 +476,13 @@ impl ReplicaControl {
         let link = self.subscriber.find_link(sender_id);
         if link.is_some_and(|link| link.peer.incarnation != message.incarnation) {
             return;
+        }
+        if link.is_some_and(|link| !link.epochs.is_empty() || !message.epochs.is_empty())
+            && message.body.carries_epochs()
+        {
+            message.epochs.truncate(MAX_ANNOUNCED_EPOCHS);
+            self.handle_announcement(now, &message.epochs);
+            self.subscriber.set_epochs(sender_id, message.epochs);
         }
         match message.body {
             ReplicaBody::Subscribe { stream_id, range } => {
@@ -463,6 +500,7 @@ impl ReplicaControl {
             }
             ReplicaBody::RenewClaims => self.subscriber.renew_claims(now, sender_id),
             ReplicaBody::Register(_) => {}
+            ReplicaBody::ReportMismatch(segment_id) => self.handle_mismatch_report(segment_id),
             ReplicaBody::Filled(segment_id) => self.set_filling(segment_id, false),
             ReplicaBody::Moved(segment_id) => self.set_filling(segment_id, true),
             ReplicaBody::ProposeDrop(segment_id, plan) => {

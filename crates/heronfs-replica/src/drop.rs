@@ -5,17 +5,19 @@ use std::time::Duration;
 
 use heronfs_proto::replica::{DropPlan, ReplicaBody, WitnessReply, WitnessRequest};
 use heronfs_proto::{
-    BootTime, CHUNKS_PER_SEGMENT, ChunkBitmap, Contact, MIN_COPIES, PeerId, SegmentId,
+    BootTime, CHUNKS_PER_SEGMENT, ChunkBitmap, Contact, MIN_COPIES, PeerId, SegmentHashes,
+    SegmentId,
 };
 use heronfs_ring::View;
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
 use crate::backoff::Backoff;
+use crate::chunk_reads::ReadPurpose;
 use crate::counts::CopyCounts;
 use crate::mark::Mark;
 use crate::table::SegmentIndex;
-use crate::{DeleteReason, ReplicaControl, ReplicaOutput, VerifyId};
+use crate::{DeleteReason, ReplicaControl};
 
 /// Every reply must arrive within this time of the mark. A plan is discarded after the same time.
 const WITNESS_TIMEOUT: Duration = Duration::from_secs(10);
@@ -25,6 +27,8 @@ const MOVE_OUTCOME_TIMEOUT: Duration = Duration::from_secs(90);
 pub(crate) const MAX_MARKED_CHUNK_COUNT: u32 = 64;
 /// A witness that has this many chunks to re-hash declines to re-hash more.
 const MAX_VERIFYING_CHUNK_COUNT: u32 = 256;
+/// A witness that has this many reads outstanding confirms nothing.
+const MAX_READ_COUNT: usize = 512;
 
 #[derive(Debug, Default)]
 pub(crate) struct Drops {
@@ -32,8 +36,6 @@ pub(crate) struct Drops {
     queue: BTreeMap<SegmentIndex, (DropPlan, BootTime)>,
     /// The attempts by nonce.
     attempts: BTreeMap<u64, Attempt>,
-    verifications: BTreeMap<VerifyId, (Contact, WitnessRequest)>,
-    next_verify_id: u64,
 }
 
 #[derive(Debug)]
@@ -42,6 +44,9 @@ struct Attempt {
     mark: Mark,
     plan: DropPlan,
     deadline: BootTime,
+    /// The hashes of the marked chunks, once they are read, and the replies that wait for them.
+    hashes: Option<SegmentHashes>,
+    replies: BTreeMap<Contact, WitnessReply>,
 }
 
 impl Drops {
@@ -129,14 +134,16 @@ impl ReplicaControl {
                 chunks_to_verify,
                 reply_address: local.address,
                 is_move: plan.is_move,
+                marked: plan.chunks,
             };
             self.outbox.send(contact, ReplicaBody::RequestWitness(request));
         }
         let witness_ids = plan.witnesses.iter().map(|(contact, _)| contact.peer_id).collect();
         let mark = Mark::new(nonce, plan.chunks, plan.required_count, witness_ids);
-        self.drops
-            .attempts
-            .insert(nonce, Attempt { index, mark, plan, deadline: now + WITNESS_TIMEOUT });
+        self.start_read(segment_id, plan.chunks, 0, ReadPurpose::Drop(nonce));
+        let (deadline, replies) = (now + WITNESS_TIMEOUT, BTreeMap::new());
+        let attempt = Attempt { index, mark, plan, deadline, hashes: None, replies };
+        self.drops.attempts.insert(nonce, attempt);
     }
 
     pub(crate) fn handle_witness_reply(
@@ -145,12 +152,46 @@ impl ReplicaControl {
         witness_id: PeerId,
         reply: WitnessReply,
     ) {
+        let Some(attempt) = self.drops.attempts.get_mut(&reply.nonce) else { return };
+        let mut witnesses = attempt.plan.witnesses.iter();
+        if let Some(&(contact, _)) = witnesses.find(|(contact, _)| contact.peer_id == witness_id) {
+            attempt.replies.entry(contact).or_insert(reply);
+            self.count_replies(now, reply.nonce);
+        }
+    }
+
+    /// Supplies the `hashes` of the chunks that the drop with `nonce` has marked.
+    pub(crate) fn set_marked_hashes(&mut self, now: BootTime, nonce: u64, hashes: SegmentHashes) {
+        if let Some(attempt) = self.drops.attempts.get_mut(&nonce) {
+            attempt.hashes = Some(hashes);
+            self.count_replies(now, nonce);
+        }
+    }
+
+    /// Counts the witnesses that have the local content. After a mismatch, both ask the index.
+    fn count_replies(&mut self, now: BootTime, nonce: u64) {
         // After a pause, the reply can arrive before the timer.
         self.expire_drops(now);
-        let Some(attempt) = self.drops.attempts.get_mut(&reply.nonce) else { return };
-        attempt.mark.add_reply(witness_id, reply);
-        if let Some(chunks) = attempt.mark.get_decision() {
-            self.finish_drop(now, reply.nonce, chunks);
+        let Some(Attempt { index, mark, hashes: Some(hashes), replies, .. }) =
+            self.drops.attempts.get_mut(&nonce)
+        else {
+            return;
+        };
+        let segment_id = self.table[*index].id;
+        for (witness, mut reply) in std::mem::take(replies) {
+            // Release 0.2.0 sends no digest, and is refused once feature level 3 is finalized.
+            if let Some(digest) = reply.digest {
+                let is_equal = hashes.compare_digest(digest);
+                reply.confirmed &= if is_equal == Some(true) { digest.chunks } else { 0 };
+                if is_equal == Some(false) {
+                    self.checks.request_urgent_hashes(segment_id);
+                    self.outbox.send(witness, ReplicaBody::ReportMismatch(segment_id));
+                }
+            }
+            mark.add_reply(witness.peer_id, reply);
+        }
+        if let Some(chunks) = mark.get_decision() {
+            self.finish_drop(now, nonce, chunks);
         }
     }
 
@@ -225,49 +266,33 @@ impl ReplicaControl {
             self.table.mark_dirty(index);
         }
         let contact = Contact { peer_id: sender_id, address: request.reply_address };
-        let verifications = self.drops.verifications.values();
-        let backlog: u32 =
-            verifications.map(|(_, request)| request.chunks_to_verify.count_ones()).sum();
-        request.chunks_to_verify &= self.get_held_chunks(request.segment_id);
-        if request.chunks_to_verify == 0 || backlog >= MAX_VERIFYING_CHUNK_COUNT {
-            return self.send_witness_reply(view, contact, request, 0);
+        let held = self.get_held_chunks(request.segment_id);
+        request.chunks_to_verify &= held;
+        let may_verify = self.reads.count_verifying_chunks() < MAX_VERIFYING_CHUNK_COUNT;
+        let chunks_to_verify = if may_verify { request.chunks_to_verify } else { 0 };
+        let chunks = request.marked & held;
+        if chunks | chunks_to_verify == 0 || self.reads.count_reads() >= MAX_READ_COUNT {
+            return self.send_witness_reply(view, contact, request, 0, &SegmentHashes::default());
         }
-        let verify_id = VerifyId(self.drops.next_verify_id);
-        self.drops.next_verify_id += 1;
-        self.drops.verifications.insert(verify_id, (contact, request));
-        self.outbox.push(ReplicaOutput::Verify(
-            verify_id,
-            request.segment_id,
-            request.chunks_to_verify,
-        ));
-    }
-
-    pub(crate) fn finish_verification(
-        &mut self,
-        view: &View,
-        verify_id: VerifyId,
-        intact: ChunkBitmap,
-    ) {
-        if let Some((contact, request)) = self.drops.verifications.remove(&verify_id) {
-            self.send_witness_reply(view, contact, request, intact & request.chunks_to_verify);
-        }
+        let purpose = ReadPurpose::Witness(contact, request);
+        self.start_read(request.segment_id, chunks, chunks_to_verify, purpose);
     }
 
     /// Confirms the chunks that are unmarked now, except those that were not verified as requested.
-    fn send_witness_reply(
+    pub(crate) fn send_witness_reply(
         &mut self,
         view: &View,
         contact: Contact,
         request: WitnessRequest,
         verified: ChunkBitmap,
+        hashes: &SegmentHashes,
     ) {
         // The request may have arrived on a connection that the local peer dialed.
         let is_counted = view.local().has_counted_copies() && view.is_address_confirmed();
         let held = if is_counted { self.get_held_chunks(request.segment_id) } else { 0 };
         let confirmed = held & (verified | !request.chunks_to_verify);
-        self.outbox.send(
-            contact,
-            ReplicaBody::Witness(WitnessReply { nonce: request.nonce, confirmed, verified }),
-        );
+        let digest = Some(hashes.compute_digest(request.marked));
+        let reply = WitnessReply { nonce: request.nonce, confirmed, verified, digest };
+        self.outbox.send(contact, ReplicaBody::Witness(reply));
     }
 }

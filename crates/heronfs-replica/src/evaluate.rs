@@ -25,9 +25,8 @@ const WITHDRAWN_CLAIM_DELAY: Duration = Duration::from_millis(100);
 impl ReplicaControl {
     pub(crate) fn evaluate_segment(&mut self, now: BootTime, view: &View, index: SegmentIndex) {
         let mut schedule = Schedule::default();
-        let segment = &self.table[index];
-        let pull_plan = if segment.is_dead {
-            self.reclaim_segment(now, index, &mut schedule.deadline);
+        self.reclaim_segment(now, view, index, &mut schedule.deadline);
+        let pull_plan = if self.table[index].is_dead {
             self.suspend_decisions(index);
             PullPlan::default()
         } else {
@@ -172,6 +171,7 @@ impl ReplicaControl {
         let endangered = segment.held & census.select_below(MIN_COPIES);
         let swarm = view.get_swarm(segment.key);
         endangered != 0
+            && !segment.is_dead
             && !view.local().unreachable
             && view.list_neighbors().any(|peer| {
                 PeerClass::from(&**peer) < PeerClass::Full
@@ -201,10 +201,9 @@ impl ReplicaControl {
             return SegmentState::default();
         }
         let activity = segment.activity();
-        if segment.is_dead {
-            let is_dead = activity.dead_notice_deadline.is_some();
+        if activity.dead_notice_deadline.is_some() {
             return SegmentState {
-                flags: SegmentFlags { is_dead, ..SegmentFlags::default() },
+                flags: SegmentFlags { is_dead: true, ..SegmentFlags::default() },
                 ..SegmentState::default()
             };
         }
@@ -258,6 +257,7 @@ impl ReplicaControl {
         let segment = &mut self.table[index];
         if chunks != 0 {
             segment.held &= !chunks;
+            self.reads.invalidate_chunks(segment.id, chunks);
             let activity = segment.activity_mut();
             activity.marked &= !chunks;
             if activity.marked == 0 {

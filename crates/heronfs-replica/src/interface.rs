@@ -1,9 +1,13 @@
 //! The inputs and outputs of [`crate::ReplicaControl`].
 
 use heronfs_proto::admin::{COPY_HISTOGRAM_BUCKETS, SegmentAtRisk};
+use heronfs_proto::index::BlobStatus;
 use heronfs_proto::replica::ReplicaMessage;
 use heronfs_proto::transfer::TrafficClass;
-use heronfs_proto::{BlobId, ChunkBitmap, ChunkId, Contact, PeerId, RingKey, SegmentId};
+use heronfs_proto::{
+    ChunkBitmap, ChunkId, Contact, Epochs, Hash, PeerId, RingKey, SegmentHashes, SegmentId,
+    VolumeId,
+};
 use heronfs_ring::RingEvent;
 
 /// An event for [`crate::ReplicaControl::handle_input`].
@@ -35,16 +39,17 @@ pub enum ReplicaInput {
     ChunkLost(ChunkId),
     /// Ends a [`ReplicaOutput::Delete`], whether or not the unlink succeeded.
     DeleteFinished(SegmentId, ChunkBitmap),
-    /// Ends a [`ReplicaOutput::Verify`], with the chunks that are intact. Report a corrupt one
-    /// with [`Self::ChunkLost`] as well.
-    VerifyFinished(VerifyId, ChunkBitmap),
-    /// Ends a [`ReplicaOutput::CheckBlobs`], also if the index did not answer.
-    BlobsChecked {
-        /// The blobs of the request.
-        blob_ids: Vec<BlobId>,
-        /// Those that the index declared dead in a committed statement; empty after an error.
-        dead_blob_ids: Vec<BlobId>,
-    },
+    /// Ends a [`ReplicaOutput::ReadChunks`]. Report a corrupt chunk with [`Self::ChunkLost`] as well.
+    ChunksRead(ChunkReadResult),
+    /// Ends a [`ReplicaOutput::CheckIndex`], also if the index did not answer.
+    IndexChecked(IndexCheck, IndexAnswer),
+    /// The local chunks of this segment should be compared with the index.
+    CompareSegment(SegmentId),
+    /// A forced recovery may have started an epoch of the index group with this key.
+    CheckEpoch(RingKey),
+    /// The root group has reported that the volume is deleted, in an answer that
+    /// [`crate::ReplicaControl::accept_answer`] accepts.
+    VolumeDeleted(VolumeId),
     /// Ends a [`ReplicaOutput::LookUpSwarm`], with all members; empty if the lookup failed.
     SwarmFound(RingKey, Vec<Contact>),
 }
@@ -70,20 +75,74 @@ pub enum ReplicaOutput {
     Probe(PeerId),
     /// Delete chunks from the disk.
     Delete(SegmentId, ChunkBitmap, DeleteReason),
-    /// Re-hash chunks from the disk.
-    Verify(VerifyId, SegmentId, ChunkBitmap),
+    /// Read hashes from the disk, and re-hash chunks.
+    ReadChunks(ChunkRead),
     /// Store a segment's metadata, or remove it if `None`. The write needs no fsync.
     PersistMetadata(SegmentId, Option<Vec<u8>>),
-    /// Ask the index whether these blobs are dead. They belong to one volume, and number at most
-    /// [`crate::MAX_CHECKED_BLOB_COUNT`].
-    CheckBlobs(Vec<BlobId>),
+    /// Ask the index of one volume.
+    CheckIndex(IndexCheck),
     /// Look up `Subject::Swarm` of the key.
     LookUpSwarm(RingKey),
 }
 
-/// Matches a [`ReplicaOutput::Verify`] to its result.
+/// Matches a [`ChunkRead`] to its result.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct VerifyId(pub u64);
+pub struct ReadId(pub u64);
+
+/// A read of local chunks. It may end early, and omit the remaining chunks from its result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ChunkRead {
+    /// Identifies the read.
+    pub id: ReadId,
+    /// The segment.
+    pub segment_id: SegmentId,
+    /// The chunks whose stored hashes to read.
+    pub chunks: ChunkBitmap,
+    /// The chunks whose data to re-hash.
+    pub chunks_to_verify: ChunkBitmap,
+}
+
+/// The result of a [`ChunkRead`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ChunkReadResult {
+    /// Identifies the read.
+    pub id: ReadId,
+    /// The stored hashes.
+    pub hashes: SegmentHashes,
+    /// The re-hashed chunks that match their stored hashes.
+    pub intact: ChunkBitmap,
+}
+
+/// A question about at least one segment, all of one volume.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum IndexCheck {
+    /// The status of the blob of each segment. `Dead` must come from a state that is on 3 peers.
+    Statuses(Vec<SegmentId>),
+    /// The status and, for a live blob, the chunk hashes of each segment, read linearizably.
+    Hashes(Vec<SegmentId>),
+}
+
+impl IndexCheck {
+    /// Returns the segments.
+    pub fn segment_ids(&self) -> &[SegmentId] {
+        let (Self::Statuses(segment_ids) | Self::Hashes(segment_ids)) = self;
+        segment_ids
+    }
+
+    /// Returns the volume of the segments.
+    pub fn get_volume_id(&self) -> VolumeId {
+        self.segment_ids()[0].blob_id.volume_id
+    }
+}
+
+/// The answer to an [`IndexCheck`]. The default stands for an error.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct IndexAnswer {
+    /// The epochs of the answering state, if its recovery was ever forced.
+    pub epochs: Option<Epochs>,
+    /// The status and the requested hashes of each segment, in order.
+    pub segments: Vec<(BlobStatus, Vec<Hash>)>,
+}
 
 /// The cause of a [`ReplicaOutput::Delete`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -94,6 +153,8 @@ pub enum DeleteReason {
     Reclaimed,
     /// The copy is corrupt or missing.
     Lost,
+    /// The copy has other content than the index lists.
+    Mismatched,
 }
 
 /// The copy counts of the segments to whose key the local peer is nearest.

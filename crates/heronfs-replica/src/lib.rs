@@ -2,18 +2,23 @@
 //!
 //! `gossip` keeps a table of who holds which chunks near the local peer. Whenever the state of a
 //! segment changes, `plan` adds up its bitmaps and decides, without side effects, what the local
-//! peer should do. `pull`, `drop`, `guest` and `reclaim` carry that out.
+//! peer should do. `pull`, `drop`, `guest` and `reclaim` carry that out. `index_checks` sends every
+//! question to an index: whether a blob is dead, and the hashes for a `comparison`.
 
 mod backoff;
+mod chunk_reads;
+mod comparison;
 mod config;
 mod control;
 mod counts;
 mod drop;
+mod epochs;
 mod evaluate;
 mod eviction;
 mod gossip;
 mod guest;
 mod host_lag;
+mod index_checks;
 mod interface;
 mod mark;
 mod outbox;
@@ -22,18 +27,21 @@ mod pull;
 mod query;
 mod reclaim;
 mod segment;
+mod stored_metadata;
 mod summary;
 mod table;
 
 pub use config::{Policy, ReplicaConfig};
 pub use control::ReplicaControl;
 pub use heronfs_proto::replica::ReplicaMessage;
-pub use interface::{CopySummary, DeleteReason, ReplicaInput, ReplicaOutput, VerifyId};
+pub use interface::*;
 pub use plan::rank::{
     PeerClass, STABLE_UPTIME_PERCENT, accepts_uploads, get_upload_room_bytes, rank_for_placement,
 };
 
 /// The largest number of outstanding [`ReplicaOutput::Pull`]s.
 pub const MAX_ACTIVE_PULL_COUNT: usize = 16;
-/// The largest number of blobs in one [`ReplicaOutput::CheckBlobs`].
+/// The largest number of segments in one [`IndexCheck::Statuses`].
 pub const MAX_CHECKED_BLOB_COUNT: usize = 256;
+/// The largest number of segments in one [`IndexCheck::Hashes`], whose answer has 2 KiB for each.
+pub const MAX_COMPARED_SEGMENT_COUNT: usize = 64;

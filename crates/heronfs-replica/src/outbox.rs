@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use heronfs_proto::replica::{ReplicaBody, ReplicaMessage};
-use heronfs_proto::{Contact, Incarnation};
+use heronfs_proto::{Contact, Incarnation, VolumeId};
 
 use crate::ReplicaOutput;
 
@@ -14,12 +14,14 @@ const IDLE_CAPACITY: usize = 64;
 #[derive(Debug)]
 pub(crate) struct Outbox {
     incarnation: Incarnation,
+    /// The value of [`ReplicaMessage::epochs`].
+    pub epochs: Vec<(VolumeId, u64)>,
     outputs: VecDeque<ReplicaOutput>,
 }
 
 impl Outbox {
     pub fn new(incarnation: Incarnation) -> Self {
-        Self { incarnation, outputs: VecDeque::new() }
+        Self { incarnation, epochs: Vec::new(), outputs: VecDeque::new() }
     }
 
     pub fn push(&mut self, output: ReplicaOutput) {
@@ -27,7 +29,9 @@ impl Outbox {
     }
 
     pub fn send(&mut self, contact: Contact, body: ReplicaBody) {
-        let message = ReplicaMessage { incarnation: self.incarnation, body };
+        let has_epochs = !self.epochs.is_empty() && body.carries_epochs();
+        let epochs = if has_epochs { self.epochs.clone() } else { Vec::new() };
+        let message = ReplicaMessage { incarnation: self.incarnation, body, epochs };
         self.push(ReplicaOutput::Send(contact, message));
     }
 

@@ -152,7 +152,7 @@ impl ReplicaControl {
             state.times = Some((now, now));
         } else if state.times.is_none() {
             state.times = Some((now, now + INDEX_TIMEOUT));
-            self.reclaim.request_urgent_check(segment_id);
+            self.checks.request_urgent_status(segment_id);
         }
         let claim_delay = if plan.last_copies == 0 { CLAIM_DELAY } else { Duration::ZERO };
         let claim_delay = claim_delay + self.lag.get_delay(now);
@@ -311,5 +311,8 @@ impl ReplicaControl {
         state.cancelled &= !bit;
 
         self.finish_transfer(index, bit, is_stored, pull.class == TrafficClass::Background);
+        if is_stored {
+            self.request_persistent_comparison(chunk_id.segment_id());
+        }
     }
 }

@@ -1,19 +1,23 @@
-//! Asks the index which blobs are dead. The answer then spreads as a flag in the bitmap gossip, so
-//! that no member sees a copy disappear without also learning why.
+//! The deletion of dead blobs.
+//!
+//! A sweep finds them. The peer that gets the answer advertises a dead flag in the update that
+//! withdraws its copy. That flag deletes nothing: it makes each other holder ask the index, and keeps
+//! the members from repairing the segment meanwhile.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use heronfs_proto::{BlobId, BootTime, SegmentId, VolumeId};
+use heronfs_proto::index::BlobStatus;
+use heronfs_proto::{BootTime, SegmentId, VolumeId};
 use heronfs_ring::View;
 use rand::RngExt;
 
 use crate::backoff::Deadline;
-use crate::outbox::Outbox;
+use crate::index_checks::get_round_interval;
 use crate::plan::rank::compute_rendezvous_hash;
 use crate::segment::Segment;
 use crate::table::SegmentIndex;
-use crate::{DeleteReason, MAX_CHECKED_BLOB_COUNT, ReplicaControl, ReplicaOutput};
+use crate::{DeleteReason, ReplicaControl};
 
 const MIN_SWEEP_INTERVAL: Duration = Duration::from_secs(15);
 /// The interval grows with the cluster, so that the request rate at an index group does not.
@@ -22,19 +26,13 @@ const SWEEP_INTERVAL_PER_PEER: Duration = Duration::from_secs(1);
 const CONNECTED_PEER_COUNT: usize = heronfs_ring::MAX_NEIGHBOR_COUNT;
 /// It also grows with the number of segments, which bounds the traffic of an idle peer.
 const SWEEP_INTERVAL_PER_SEGMENT: Duration = Duration::from_millis(20);
-const MAX_REQUEST_COUNT: usize = 8;
-/// A sweep leaves the other requests free for the checks that precede a pull.
-const MAX_SWEEP_REQUEST_COUNT: usize = 2;
 /// A peer advertises for this long that a blob is dead.
 const DEAD_NOTICE_DURATION: Duration = Duration::from_secs(30);
+/// A dead flag suspends decisions for this long beyond the time in which every holder asks the index.
+const DEAD_HINT_MARGIN: Duration = Duration::from_secs(30);
 
 #[derive(Debug)]
 pub(crate) struct Reclaim {
-    urgent_queue: BTreeSet<SegmentId>,
-    sweep_queue: BTreeSet<SegmentId>,
-    /// The segments whose blobs are in an outstanding request.
-    requested: BTreeSet<SegmentId>,
-    request_count: usize,
     pub next_sweep_time: BootTime,
     /// The next index that the running sweep visits, and the segments that it has selected.
     sweep_cursor: SegmentIndex,
@@ -49,44 +47,11 @@ pub(crate) struct Reclaim {
 impl Reclaim {
     pub fn new(now: BootTime) -> Self {
         Self {
-            urgent_queue: BTreeSet::new(),
-            sweep_queue: BTreeSet::new(),
-            requested: BTreeSet::new(),
-            request_count: 0,
             next_sweep_time: now + MIN_SWEEP_INTERVAL,
             sweep_cursor: 0,
             swept_ids: BTreeSet::new(),
             swept_volumes: BTreeMap::new(),
             is_phase_drawn: false,
-        }
-    }
-
-    pub fn request_urgent_check(&mut self, segment_id: SegmentId) {
-        self.urgent_queue.insert(segment_id);
-    }
-
-    pub fn start_requests(&mut self, outbox: &mut Outbox) {
-        let queues = [
-            (&mut self.urgent_queue, MAX_REQUEST_COUNT),
-            (&mut self.sweep_queue, MAX_SWEEP_REQUEST_COUNT),
-        ];
-        for (queue, limit) in queues {
-            while self.request_count < limit
-                && let Some(volume_id) = queue.first().map(|first| first.blob_id.volume_id)
-            {
-                let batch =
-                    queue.iter().take_while(|segment_id| segment_id.blob_id.volume_id == volume_id);
-                let batch: Vec<_> = batch.take(MAX_CHECKED_BLOB_COUNT).copied().collect();
-                let mut blob_ids: Vec<_> =
-                    batch.iter().map(|segment_id| segment_id.blob_id).collect();
-                blob_ids.dedup();
-                for segment_id in batch {
-                    queue.remove(&segment_id);
-                    self.requested.insert(segment_id);
-                }
-                self.request_count += 1;
-                outbox.push(ReplicaOutput::CheckBlobs(blob_ids));
-            }
         }
     }
 }
@@ -129,10 +94,7 @@ impl ReplicaControl {
             self.reclaim.next_sweep_time = now + delay;
             return;
         }
-        // Replacing an unfinished queue would repeat its first volumes, and never reach the last.
-        if self.reclaim.sweep_queue.is_empty() {
-            self.reclaim.sweep_queue = segment_ids;
-        }
+        self.checks.request_sweep(segment_ids);
         self.reclaim.next_sweep_time = now + interval.mul_f64(self.rng.random_range(0.5..1.5));
     }
 
@@ -148,48 +110,84 @@ impl ReplicaControl {
                 }))
     }
 
-    pub(crate) fn finish_check(
+    /// Applies the index's `status` of a segment's blob, which is `None` without a usable answer.
+    pub(crate) fn apply_status(
         &mut self,
         now: BootTime,
-        blob_ids: &[BlobId],
-        dead_blob_ids: &[BlobId],
+        segment_id: SegmentId,
+        status: Option<BlobStatus>,
     ) {
-        self.reclaim.request_count = self.reclaim.request_count.saturating_sub(1);
-        for &blob_id in blob_ids {
-            let range = SegmentId { blob_id, index: 0 }..=SegmentId { blob_id, index: u32::MAX };
-            let segment_ids = self.reclaim.requested.extract_if(range, |_| true);
-            for index in segment_ids.filter_map(|id| self.table.find(id)).collect::<Vec<_>>() {
-                let segment = &mut self.table[index];
-                if dead_blob_ids.contains(&blob_id) {
-                    segment.is_dead = true;
-                    segment.activity_mut().dead_notice_deadline = Some(now + DEAD_NOTICE_DURATION);
-                } else if segment.activity().pull.has_claim() {
-                    segment.activity_mut().pull.end_index_wait();
-                } else {
-                    continue;
-                }
-                self.table.mark_dirty(index);
-            }
+        let Some(index) = self.table.find(segment_id) else { return };
+        let segment = &mut self.table[index];
+        if status == Some(BlobStatus::Dead) || self.epochs.is_deleted(segment_id.blob_id.volume_id)
+        {
+            segment.activity_mut().dead_notice_deadline = Some(now + DEAD_NOTICE_DURATION);
+        } else if segment.is_dead && status.is_some() {
+            let activity = segment.activity_mut();
+            (activity.dead_notice_deadline, activity.dead_hint_deadline) = (None, Some(now));
+        } else if segment.activity().pull.has_claim() {
+            segment.activity_mut().pull.end_index_wait();
+        } else {
+            return;
         }
+        self.table.mark_dirty(index);
     }
 
-    /// Deletes the local chunks of a dead segment.
+    /// Updates [`Segment::is_dead`], and deletes the local chunks if the index has said so.
     pub(crate) fn reclaim_segment(
         &mut self,
         now: BootTime,
+        view: &View,
         index: SegmentIndex,
         deadline: &mut Deadline,
     ) {
-        self.cancel_drop(now, index);
+        if self.table[index].activity().dead_notice_deadline.is_some() {
+            let notice_deadline = &mut self.table[index].activity_mut().dead_notice_deadline;
+            if notice_deadline.take_if(|time| !deadline.wait_until(now, *time)).is_none() {
+                self.cancel_drop(now, index);
+                let held = self.table[index].held;
+                if held != 0 {
+                    self.delete_chunks(index, held, DeleteReason::Reclaimed);
+                }
+            }
+        }
+        let is_hinted = self.update_dead_hint(now, view, index, deadline);
         let segment = &mut self.table[index];
-        let held = segment.held;
-        let notice_deadline = &mut segment.activity_mut().dead_notice_deadline;
-        if held != 0 {
-            *notice_deadline = Some(now + DEAD_NOTICE_DURATION);
+        segment.is_dead = is_hinted || segment.activity().dead_notice_deadline.is_some();
+    }
+
+    /// Returns whether a dead flag suspends decisions. At the first one, a holder asks the index.
+    fn update_dead_hint(
+        &mut self,
+        now: BootTime,
+        view: &View,
+        index: SegmentIndex,
+        deadline: &mut Deadline,
+    ) -> bool {
+        let segment = &self.table[index];
+        let (activity, volume_id) = (segment.activity(), segment.id.blob_id.volume_id);
+        let is_flagged = activity.dead_notice_deadline.is_some()
+            || segment.records.iter().any(|record| record.get_state().flags.is_dead)
+                && self.subscriber.list_records(segment).any(|(record, link)| {
+                    record.get_state().flags.is_dead
+                        && !self.epochs.is_superseded(volume_id, &link.epochs)
+                });
+        if !is_flagged && activity.dead_hint_deadline.is_none() {
+            return false;
         }
-        notice_deadline.take_if(|time| !deadline.wait_until(now, *time));
-        if held != 0 {
-            self.delete_chunks(index, held, DeleteReason::Reclaimed);
+        let is_stored = segment.get_stored_chunks() != 0;
+        let has_copies = is_stored || segment.records.iter().any(|record| record.held != 0);
+        let hint_deadline = activity.dead_hint_deadline.unwrap_or_else(|| {
+            if is_stored {
+                self.checks.request_status(segment.id);
+            }
+            now + get_round_interval(view).mul_f64(1.5) + DEAD_HINT_MARGIN
+        });
+        let is_hinted = has_copies && deadline.wait_until(now, hint_deadline);
+        let hint_deadline = (is_hinted || is_flagged && has_copies).then_some(hint_deadline);
+        if hint_deadline != activity.dead_hint_deadline {
+            self.table[index].activity_mut().dead_hint_deadline = hint_deadline;
         }
+        is_hinted
     }
 }

@@ -20,6 +20,7 @@ pub(crate) struct Segment {
     /// The local chunks that are durable and not marked.
     pub held: ChunkBitmap,
     pub fill: FillState,
+    /// The index or a recent flag says that the blob is dead, which suspends pulls and drops.
     pub is_dead: bool,
     /// The publisher has a state for this segment that is not the default.
     pub is_published: bool,
@@ -78,8 +79,12 @@ pub(crate) struct Activity {
     /// The local peer has witnessed a move whose end it has not heard of. Until this time a shortage
     /// starts the refill.
     pub move_deadline: Option<BootTime>,
-    /// The time until which the local peer advertises that the blob is dead.
+    /// The index has said that the blob is dead. Until this time the local peer deletes its chunks,
+    /// and advertises that.
     pub dead_notice_deadline: Option<BootTime>,
+    /// A dead flag suspends decisions until this time. The value stays while any peer has the flag,
+    /// so that a false one does so only once.
+    pub dead_hint_deadline: Option<BootTime>,
 }
 
 impl Activity {

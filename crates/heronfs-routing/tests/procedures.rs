@@ -101,7 +101,11 @@ impl RingModel {
             } if !self.groups.contains(&RingKey::from_volume_name(name.as_str())) => {
                 Response::Index(IndexError::NoSuchVolume(name.clone()).into())
             }
-            _ => Response::Index(IndexResponse { sequence: 1, result: Ok(Reply::Done) }),
+            _ => Response::Index(IndexResponse {
+                sequence: 1,
+                result: Ok(Reply::Done),
+                epochs: None,
+            }),
         };
         Some(Ok(response))
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use heronfs_exchange::Reply;
 use heronfs_peer::{PeerInput, RequestToken};
 use heronfs_proto::control::{CallError, Request, Response, Target};
-use heronfs_proto::index::IndexRequest;
+use heronfs_proto::index::{IndexRequest, Query};
 use heronfs_proto::{ChunkId, Identity};
 use heronfs_routing::CallId;
 use rand::RngExt;
@@ -121,6 +121,14 @@ impl Simulation {
                 let is_mutation =
                     matches!(*request, Request::Index { request: IndexRequest::Mutate { .. }, .. });
                 self.counters.mutation_count += u64::from(is_mutation);
+                if let Request::Index { request: IndexRequest::Query { query, .. }, .. } = &*request
+                {
+                    let counters = &mut self.counters;
+                    counters.status_query_count +=
+                        u64::from(matches!(query, Query::GetBlobStatuses(_)));
+                    counters.hash_query_count +=
+                        u64::from(matches!(query, Query::GetSegmentHashes(_)));
+                }
                 self.handle_peer_input(
                     host_id,
                     PeerInput::Request(RequestToken(token), identity, *request),

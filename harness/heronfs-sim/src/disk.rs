@@ -1,4 +1,4 @@
-//! A peer's data directory. Chunks have no bytes: each is absent, intact or corrupt.
+//! A peer's data directory. Chunks have no bytes: each is absent, intact, corrupt or foreign.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -12,8 +12,10 @@ const WRITEBACK_DELAY: Duration = Duration::from_secs(10);
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct StoredSegment {
     pub held: ChunkBitmap,
-    /// The held chunks that fail verification.
+    /// The held chunks whose bytes are not those that the client wrote.
     pub corrupt: ChunkBitmap,
+    /// Those of them that match their own trailer, so that a re-hash does not find them.
+    pub foreign: ChunkBitmap,
     /// The held chunks whose deletion the peer has decided.
     pub deleting: ChunkBitmap,
 }
@@ -105,16 +107,17 @@ impl Disk {
         kept | self.destroyed.get_chunks_since(segment_id, since)
     }
 
-    /// Returns the chunks, intact or not, that the peer could report at any time since `since`.
+    /// Returns the chunks, intact or not, that the peer could report with the right hash at any time
+    /// since `since`.
     pub fn get_reported_chunks(&self, segment_id: SegmentId, since: Duration) -> ChunkBitmap {
-        let StoredSegment { held, deleting, .. } = self.get_segment(segment_id);
-        held & !deleting | self.removed.get_chunks_since(segment_id, since)
+        let StoredSegment { held, deleting, foreign, .. } = self.get_segment(segment_id);
+        held & !deleting & !foreign | self.removed.get_chunks_since(segment_id, since)
     }
 
     /// Returns the corrupt chunks that the peer could report at any time since `since`.
     pub fn get_corrupt_chunks(&self, segment_id: SegmentId, since: Duration) -> ChunkBitmap {
-        let StoredSegment { corrupt, deleting, .. } = self.get_segment(segment_id);
-        corrupt & !deleting | self.removed_corrupt.get_chunks_since(segment_id, since)
+        let StoredSegment { corrupt, deleting, foreign, .. } = self.get_segment(segment_id);
+        corrupt & !deleting & !foreign | self.removed_corrupt.get_chunks_since(segment_id, since)
     }
 
     /// Records the peer's decision to delete `chunks`. `is_dead` says that it reclaims them.
@@ -133,7 +136,8 @@ impl Disk {
     }
 
     fn record_removal(&mut self, now: Duration, segment_id: SegmentId, chunks: ChunkBitmap) {
-        let StoredSegment { held, corrupt, deleting } = self.get_segment(segment_id);
+        let StoredSegment { held, corrupt, foreign, deleting } = self.get_segment(segment_id);
+        let chunks = chunks & !foreign;
         self.removed.record_chunks(now, segment_id, chunks & held & !deleting);
         self.removed_corrupt.record_chunks(now, segment_id, chunks & corrupt & !deleting);
     }
@@ -149,6 +153,7 @@ impl Disk {
         update(&mut segment);
         self.chunk_count += u64::from(segment.held.count_ones());
         segment.corrupt &= segment.held;
+        segment.foreign &= segment.corrupt;
         match segment.held {
             0 => self.content.segments.remove(&segment_id),
             _ => self.content.segments.insert(segment_id, segment),
@@ -164,9 +169,9 @@ impl Disk {
     }
 
     pub fn unlink_chunks(&mut self, now: Duration, segment_id: SegmentId, chunks: ChunkBitmap) {
-        let StoredSegment { held, corrupt, .. } = self.get_segment(segment_id);
-        let unlinked =
-            StoredSegment { held: held & chunks, corrupt: corrupt & chunks, deleting: 0 };
+        let StoredSegment { held, corrupt, foreign, .. } = self.get_segment(segment_id);
+        let [held, corrupt, foreign] = [held, corrupt, foreign].map(|bitmap| bitmap & chunks);
+        let unlinked = StoredSegment { held, corrupt, foreign, deleting: 0 };
         self.log_undo(now, UndoRecord::Unlink(segment_id, unlinked));
         self.update_segment(segment_id, |segment| {
             segment.held &= !chunks;
@@ -177,6 +182,13 @@ impl Disk {
     pub fn corrupt_chunk(&mut self, now: Duration, chunk_id: ChunkId) {
         self.record_destruction(now, chunk_id.segment_id(), chunk_id.bit());
         self.update_segment(chunk_id.segment_id(), |segment| segment.corrupt |= chunk_id.bit());
+    }
+
+    /// Gives a held chunk other content, with a matching trailer.
+    pub fn replace_chunk(&mut self, now: Duration, chunk_id: ChunkId) {
+        self.record_removal(now, chunk_id.segment_id(), chunk_id.bit());
+        self.corrupt_chunk(now, chunk_id);
+        self.update_segment(chunk_id.segment_id(), |segment| segment.foreign |= chunk_id.bit());
     }
 
     pub fn remove_chunk_file(&mut self, now: Duration, chunk_id: ChunkId) {
@@ -236,6 +248,7 @@ impl Disk {
                 UndoRecord::Unlink(segment_id, unlinked) => {
                     self.update_segment(segment_id, |segment| {
                         segment.corrupt |= unlinked.corrupt & !segment.held;
+                        segment.foreign |= unlinked.foreign & !segment.held;
                         segment.held |= unlinked.held;
                     })
                 }

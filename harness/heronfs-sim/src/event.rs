@@ -52,7 +52,7 @@ pub(crate) enum LocalEvent {
     Verify(Box<Verification>),
     /// A reader has reported that the chunk is corrupt.
     VerifyChunk(ChunkId),
-    CheckCopies(RequestToken, Vec<(SegmentId, ChunkBitmap)>),
+    CheckCopies(RequestToken, Vec<heronfs_peer::CheckedCopies>),
     /// The disk monitor compares the inventory with the files, and tests a write.
     CheckDisk,
     PollRetirement,

@@ -225,6 +225,13 @@ impl Simulation {
         self.hosts[host_id.0].disk.corrupt_chunk(self.now, chunk_id);
     }
 
+    /// Gives a peer's copy of `chunk_id` other content that matches its trailer, as a reused blob ID
+    /// does. Only a comparison with other hashes finds that.
+    pub fn replace_chunk(&mut self, host_id: HostId, chunk_id: ChunkId) {
+        tracing::info!(time = ?self.now, host = host_id.0, %chunk_id, "replace chunk");
+        self.hosts[host_id.0].disk.replace_chunk(self.now, chunk_id);
+    }
+
     /// Removes the file of a chunk, as another program could. A running peer is not told.
     pub fn remove_chunk_file(&mut self, host_id: HostId, chunk_id: ChunkId) {
         tracing::info!(time = ?self.now, host = host_id.0, %chunk_id, "remove chunk file");

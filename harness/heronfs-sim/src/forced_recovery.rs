@@ -12,7 +12,7 @@ use heronfs_proto::control::{Request, Response};
 use heronfs_proto::index::Mutation;
 use heronfs_proto::path::Name;
 
-use crate::{HostId, Simulation};
+use crate::{ClientIo, HostId, Simulation};
 
 /// The group has this many seconds to recover by itself.
 const WAIT_SECONDS: usize = 30;
@@ -27,7 +27,13 @@ impl Simulation {
                 self.find_leader(group).is_none()
             });
             if is_undecidable && let Some(host_id) = self.find_voter_beside_empty_disk(group) {
-                self.force_recovery(host_id, group, name);
+                let client = self.add_client();
+                self.force_recovery(client, host_id, group);
+                if let Some(name) = name {
+                    let confirm =
+                        async move |io: ClientIo| io.mutate(&name, Mutation::ConfirmRecovery).await;
+                    self.run_operation(client, confirm).expect("the volume has recovered");
+                }
             }
         }
     }
@@ -50,20 +56,16 @@ impl Simulation {
         })
     }
 
-    fn force_recovery(&mut self, host_id: HostId, group: RingKey, volume: Option<Name>) {
-        tracing::info!(time = ?self.now, ?volume, "forced recovery");
-        let (client, mut peer) = (self.add_client(), self.get_contact(host_id));
+    /// Has `client` force the recovery of `group`, starting at the voter on `host_id`.
+    pub(crate) fn force_recovery(&mut self, client: HostId, host_id: HostId, group: RingKey) {
+        tracing::info!(time = ?self.now, ?group, "forced recovery");
+        let mut peer = self.get_contact(host_id);
         self.run_operation(client, async move |io| {
             let request = Request::Group(GroupRequest::ForceRecovery(group));
             while let [(_, Response::Group(GroupResponse::Redirect(next)))] =
                 io.call_peers(&[peer], request.clone()).await[..]
             {
                 peer = next;
-            }
-            if let Some(name) = volume {
-                io.mutate(&name, Mutation::ConfirmRecovery)
-                    .await
-                    .expect("the volume has recovered");
             }
         });
     }

@@ -67,6 +67,12 @@ impl Simulation {
         holders.map(|id| self.hosts[id.0].peer_id()).collect::<BTreeSet<_>>().len()
     }
 
+    /// Returns whether an index that the peer on `host_id` may believe has declared the blob dead.
+    pub(crate) fn may_reclaim(&self, host_id: HostId, blob_id: BlobId) -> bool {
+        self.dead_blobs.contains_key(&blob_id)
+            && !self.surviving_copies.contains(&(blob_id, host_id))
+    }
+
     /// A peer deletes an intact copy only if the index declared its blob dead, or 3 copies remain.
     pub(crate) fn check_deletion(
         &mut self,
@@ -75,7 +81,7 @@ impl Simulation {
         chunks: ChunkBitmap,
     ) {
         let chunks = chunks & self.hosts[host_id.0].disk.get_intact_chunks(segment_id);
-        if self.dead_blobs.contains_key(&segment_id.blob_id) {
+        if self.may_reclaim(host_id, segment_id.blob_id) {
             self.counters.reclaimed_chunk_count += u64::from(chunks.count_ones());
             return;
         }

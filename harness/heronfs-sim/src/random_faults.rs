@@ -45,6 +45,8 @@ enum Fault {
     EmptyDisk,
     OldDisk,
     CorruptChunk,
+    /// Chunks have other content, and matching trailers.
+    ForeignChunks,
     CorruptIndex,
     Clone,
     SwapAddresses,
@@ -54,7 +56,7 @@ enum Fault {
 }
 
 /// The faults that affect only the peers that they are aimed at.
-const PEER_FAULTS: [Fault; 18] = {
+const PEER_FAULTS: [Fault; 19] = {
     use Fault::*;
     [
         Kill,
@@ -75,6 +77,7 @@ const PEER_FAULTS: [Fault; 18] = {
         ReadOnlyDisk,
         Permanent,
         LostChunkFiles,
+        ForeignChunks,
     ]
 };
 
@@ -347,6 +350,7 @@ impl FaultInjector {
             Fault::EmptyDisk
             | Fault::OldDisk
             | Fault::CorruptChunk
+            | Fault::ForeignChunks
             | Fault::CorruptIndex
             | Fault::LostChunkFiles
             | Fault::Permanent
@@ -429,6 +433,9 @@ impl FaultInjector {
                 simulation.restore_disk(host_id, std::mem::replace(backup, next_backup));
             }
             Fault::CorruptChunk => damage_chunks(simulation, host_id, 5, Simulation::corrupt_chunk),
+            Fault::ForeignChunks => {
+                damage_chunks(simulation, host_id, 50, Simulation::replace_chunk)
+            }
             Fault::LostChunkFiles => {
                 let chunk_count = if simulation.random.random() { 5 } else { 1000 };
                 damage_chunks(simulation, host_id, chunk_count, Simulation::remove_chunk_file);

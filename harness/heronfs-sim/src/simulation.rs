@@ -34,6 +34,10 @@ pub struct Counters {
     pub message_bytes: u64,
     /// The mutation requests that reached a peer, repeats included.
     pub mutation_count: u64,
+    /// The queries about the status of blobs that reached a peer, hedges included.
+    pub status_query_count: u64,
+    /// The same for the hashes of segments.
+    pub hash_query_count: u64,
     /// The chunks that pulls stored.
     pub pulled_chunk_count: u64,
     /// Those of them whose blobs were stored before the start.
@@ -63,6 +67,8 @@ pub struct Simulation {
     pub(crate) segment_hosts: BTreeMap<SegmentId, Vec<HostId>>,
     /// The blobs that any voter has declared dead, and when one first did.
     pub(crate) dead_blobs: BTreeMap<BlobId, Duration>,
+    /// Each blob that a forced recovery lists, with each host on its side of the partition.
+    pub(crate) surviving_copies: BTreeSet<(BlobId, HostId)>,
     /// For each blob whose commit was sent, the earliest time of a valid confirmation.
     pub(crate) confirmation_times: BTreeMap<BlobId, Duration>,
     pub(crate) acknowledged_blobs: BTreeSet<BlobId>,
@@ -90,6 +96,7 @@ impl Simulation {
             calls: Calls::default(),
             segment_hosts: BTreeMap::new(),
             dead_blobs: BTreeMap::new(),
+            surviving_copies: BTreeSet::new(),
             confirmation_times: BTreeMap::new(),
             acknowledged_blobs: BTreeSet::new(),
             history: History::default(),

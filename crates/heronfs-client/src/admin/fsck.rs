@@ -1,6 +1,6 @@
 //! The live copy count of every chunk of a set of files, from the holders themselves.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,21 +8,25 @@ use futures::future::{Either, join_all, ready};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use heronfs_net::ControlPool;
 use heronfs_proto::admin::COPY_HISTOGRAM_BUCKETS;
-use heronfs_proto::control::{Request, Response};
+use heronfs_proto::control::Request;
 use heronfs_proto::index::{Entry, ListedEntry};
 use heronfs_proto::path::RemotePath;
-use heronfs_proto::{BootTime, ChunkBitmap, Contact, MIN_COPIES, PeerId, SegmentId};
+use heronfs_proto::{BootTime, ChunkBitmap, Contact, MIN_COPIES, PeerId, SegmentHashes, SegmentId};
 use heronfs_routing::EVERY_SEED_RETRY_COUNT;
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
 
 use super::PEER_TIMEOUT;
-use crate::sequence::list_file_chunks;
+use crate::sequence::{list_file_chunks, select_equal_copies};
 use crate::{Client, Error, ErrorKind, Result};
 
 const MAX_CONCURRENT_FILES: usize = 32;
 const MAX_CONCURRENT_SEGMENTS_PER_FILE: usize = 4;
 /// The check of a segment calls its 6 holders at once.
 const CONNECTIONS_PER_FILE: usize = 6 * MAX_CONCURRENT_SEGMENTS_PER_FILE;
+/// Each compared chunk can cost its holder a seek, and it must answer within [`PEER_TIMEOUT`].
+const MAX_COMPARED_CHUNKS_PER_HOLDER: usize = 128;
 /// A peer whose call fails sooner, as with a refused connection, is simply asked each time.
 const MIN_SILENCE: Duration = Duration::from_millis(250);
 
@@ -96,12 +100,15 @@ struct FileChecker {
     excluded_zones: Arc<[String]>,
     /// The peers that have a probe and have not answered it. They delay the check only once.
     silent_peers: Arc<Mutex<BTreeSet<Contact>>>,
+    /// One permit for each chunk that a holder may be reading.
+    read_permits: Arc<Mutex<BTreeMap<Contact, Arc<Semaphore>>>>,
 }
 
 impl Client {
     /// Counts the live copies of each chunk of the file `path`, or of every file below it.
     ///
-    /// A copy counts if its holder answers and says that it has it. Nothing is re-hashed.
+    /// A copy counts if its holder answers, and stores it with the hash that the index lists.
+    /// Nothing is re-hashed.
     pub fn check_files(
         &self,
         path: &RemotePath,
@@ -128,6 +135,7 @@ impl Client {
             client: self.clone(),
             excluded_zones: zones.into(),
             silent_peers: Arc::default(),
+            read_permits: Arc::default(),
         };
         let root = path.clone();
         let files = entries.try_flatten().try_filter(|listed| ready(listed.entry.is_file()));
@@ -176,22 +184,25 @@ impl FileChecker {
         segment_id: SegmentId,
         chunks: ChunkBitmap,
     ) -> Result<(CopyHistogram, Vec<PeerId>)> {
-        let (histogram, holder_ids) = self.count_copies(segment_id, chunks, 1).await?;
+        let hashes = self.client.get_segment_hashes(segment_id, chunks).await?;
+        let (histogram, holder_ids) = self.count_copies(segment_id, chunks, &hashes, 1).await?;
         if histogram[..MIN_COPIES.into()].iter().all(|&chunk_count| chunk_count == 0) {
             return Ok((histogram, holder_ids));
         }
-        self.count_copies(segment_id, chunks, EVERY_SEED_RETRY_COUNT).await
+        self.count_copies(segment_id, chunks, &hashes, EVERY_SEED_RETRY_COUNT).await
     }
 
     async fn count_copies(
         &self,
         segment_id: SegmentId,
         chunks: ChunkBitmap,
+        hashes: &SegmentHashes,
         retry_count: u32,
     ) -> Result<(CopyHistogram, Vec<PeerId>)> {
         let mut holders = self.client.look_up_holders(segment_id, retry_count).await?;
         holders.retain(|holder| !self.excluded_zones.contains(&holder.zone));
-        let calls = holders.iter().map(|holder| self.ask_holder(holder.contact, segment_id));
+        let calls =
+            holders.iter().map(|holder| self.ask_holder(holder.contact, segment_id, hashes));
         let bitmaps = join_all(calls).await;
         let mut histogram = CopyHistogram::default();
         for chunk_id in segment_id.list_chunks(chunks) {
@@ -202,16 +213,26 @@ impl FileChecker {
         Ok((histogram, counted.map(|(holder, _)| holder.contact.peer_id).collect()))
     }
 
-    async fn ask_holder(&self, holder: Contact, segment_id: SegmentId) -> ChunkBitmap {
+    async fn ask_holder(
+        &self,
+        holder: Contact,
+        segment_id: SegmentId,
+        hashes: &SegmentHashes,
+    ) -> ChunkBitmap {
+        let create_permits = || Arc::new(Semaphore::new(MAX_COMPARED_CHUNKS_PER_HOLDER));
+        let permits = self.read_permits.lock().entry(holder).or_insert_with(create_permits).clone();
+        let _permits = permits.acquire_many(hashes.get_chunks().count_ones()).await;
         if self.silent_peers.lock().contains(&holder) {
             return 0;
         }
-        let reply = request_copies(&self.client, holder, segment_id).await;
+        let reply = request_copies(&self.client, holder, segment_id, hashes).await;
         if reply.is_none() && self.silent_peers.lock().insert(holder) {
             let (client, silent_peers) = (self.client.clone(), Arc::downgrade(&self.silent_peers));
             tokio::spawn(async move {
                 while silent_peers.strong_count() > 0
-                    && request_copies(&client, holder, segment_id).await.is_none()
+                    && request_copies(&client, holder, segment_id, &Default::default())
+                        .await
+                        .is_none()
                 {}
                 silent_peers.upgrade().map(|peers| peers.lock().remove(&holder))
             });
@@ -220,15 +241,22 @@ impl FileChecker {
     }
 }
 
-/// Returns the chunks that `holder` confirms, or `None` if the call failed only after a long wait.
+/// Returns the chunks that `holder` confirms with the expected `hashes`, or `None` if the call failed
+/// only after a long wait.
 async fn request_copies(
     client: &Client,
     holder: Contact,
     segment_id: SegmentId,
+    hashes: &SegmentHashes,
 ) -> Option<ChunkBitmap> {
-    let (request, start) = (Request::ConfirmCopies(vec![segment_id]), BootTime::now());
-    match client.with_timeout(PEER_TIMEOUT).call_peer(holder, request).await {
-        Ok(Response::Copies(bitmaps)) => Some(bitmaps.first().copied().unwrap_or(0)),
-        _ => (BootTime::now() - start < MIN_SILENCE).then_some(0),
+    let request =
+        Request::CompareCopies(vec![(segment_id, hashes.compute_digest(ChunkBitmap::MAX))]);
+    let start = BootTime::now();
+    let result =
+        timeout(PEER_TIMEOUT, client.create_call_driver().confirm_copies(holder, request)).await;
+    let response = result.ok().and_then(|result| result.ok());
+    match response.and_then(|response| select_equal_copies(response, |_| Some(hashes))) {
+        Some(bitmaps) => Some(bitmaps.first().copied().unwrap_or(0)),
+        None => (BootTime::now() - start < MIN_SILENCE).then_some(0),
     }
 }

@@ -158,6 +158,11 @@ impl BlobUpload {
         self.chunk_count += 1;
         self.unstored_chunk_count += 1;
         self.manifest.chunk_hashes.hashes.push(chunk_hash);
+        self.copies
+            .entry(chunk_id.segment_id())
+            .or_default()
+            .hashes
+            .extend([(chunk_id, chunk_hash)]);
         self.manifest.length += length;
         self.queue_chunk(chunk_id, now);
         self.run_due_work(now);

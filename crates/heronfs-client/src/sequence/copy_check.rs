@@ -9,7 +9,8 @@ use heronfs_proto::control::{
 };
 use heronfs_proto::index::{Entry, Layout};
 use heronfs_proto::{
-    BlobId, BootTime, ChunkBitmap, ChunkId, ChunkSize, Contact, MIN_COPIES, PeerId, SegmentId,
+    BlobId, BootTime, ChunkBitmap, ChunkId, ChunkSize, Contact, MIN_COPIES, PeerId, SegmentDigest,
+    SegmentHashes, SegmentId,
 };
 use heronfs_routing::{CallId, CallSet, Lookup, Output, Procedure, Router};
 
@@ -36,6 +37,8 @@ pub struct SegmentCopies {
     pub chunks: ChunkBitmap,
     /// The peers to ask first.
     pub holders: BTreeSet<Contact>,
+    /// A holder counts only if it has the same content in those of these chunks that it stores.
+    pub hashes: SegmentHashes,
 }
 
 /// The chunks to confirm, by segment.
@@ -67,6 +70,25 @@ pub(crate) fn list_file_chunks(chunk_size: ChunkSize, entry: &Entry) -> Copies {
     list_chunks_in_ranges(chunk_size, ranges)
 }
 
+/// Returns the chunks that `response` confirms of each segment, or none of one with other content.
+/// `get_hashes` gives the expected hashes of the segment at an index.
+pub(crate) fn select_equal_copies<'a>(
+    response: Response,
+    get_hashes: impl Fn(usize) -> Option<&'a SegmentHashes>,
+) -> Option<Vec<ChunkBitmap>> {
+    let select_chunks = |(index, (held, digest)): (usize, (ChunkBitmap, SegmentDigest))| {
+        let hashes = get_hashes(index).filter(|it| it.compare_digest(digest) == Some(true));
+        hashes.map_or(0, |hashes| held & (digest.chunks | !hashes.get_chunks()))
+    };
+    match response {
+        Response::Copies(bitmaps) => Some(bitmaps),
+        Response::ComparedCopies(copies) => {
+            Some(copies.into_iter().enumerate().map(select_chunks).collect())
+        }
+        _ => None,
+    }
+}
+
 /// Asks holders until [`MIN_COPIES`] distinct peers have confirmed each chunk.
 ///
 /// An upload's chain can reach a holder that the client cannot, so another holder relays that question.
@@ -83,6 +105,8 @@ pub struct CopyCheck {
     /// relay or as one.
     answer_times: BTreeMap<Contact, Option<BootTime>>,
     relay_times: BTreeMap<PeerId, BootTime>,
+    /// The peers of release 0.2.0, which cannot compare content.
+    old_peers: BTreeSet<Target>,
     /// Each reply, with the time at which its call started.
     confirmations: BTreeMap<SegmentId, BTreeMap<PeerId, (BootTime, ChunkBitmap)>>,
     lookups: BTreeMap<SegmentId, Vec<Lookup>>,
@@ -105,6 +129,7 @@ impl CopyCheck {
             questions: BTreeMap::new(),
             answer_times: BTreeMap::new(),
             relay_times: BTreeMap::new(),
+            old_peers: BTreeSet::new(),
             confirmations: BTreeMap::new(),
             lookups: BTreeMap::new(),
             has_started_lookups: false,
@@ -146,10 +171,26 @@ impl CopyCheck {
         }
         questions.retain(|&holder, _| !self.questions.contains_key(&holder.into()));
         for (holder, segment_ids) in questions {
-            self.calls.start_call(now, holder.into(), Request::ConfirmCopies(segment_ids.clone()));
+            let request = match self.list_digests(holder, &segment_ids) {
+                Some(digests) => Request::CompareCopies(digests),
+                None => Request::ConfirmCopies(segment_ids.clone()),
+            };
+            self.calls.start_call(now, holder.into(), request);
             self.questions.insert(holder.into(), (holder.peer_id, segment_ids));
             self.answer_times.entry(holder).or_default();
         }
+    }
+
+    /// Returns the expected digests, unless no hash is known or `receiver` cannot compare them.
+    fn list_digests(
+        &self,
+        receiver: Contact,
+        segment_ids: &[SegmentId],
+    ) -> Option<Vec<(SegmentId, SegmentDigest)>> {
+        let compute_digest = |id| self.segments[id].hashes.compute_digest(ChunkBitmap::MAX);
+        let digests = Vec::from_iter(segment_ids.iter().map(|id| (*id, compute_digest(id))));
+        let has_hashes = digests.iter().any(|(_, digest)| digest.chunks != 0);
+        (has_hashes && !self.old_peers.contains(&receiver.into())).then_some(digests)
     }
 
     /// Has each idle peer that answers ask one silent holder, at most once a round for each holder.
@@ -168,7 +209,10 @@ impl CopyCheck {
             let batch = self.segments.iter().take(self.batch_length);
             let segment_ids: Vec<_> =
                 batch.filter(|(_, it)| it.holders.contains(&holder)).map(|(&id, _)| id).collect();
-            let request = Request::RelayConfirmation(holder.peer_id, segment_ids.clone());
+            let request = match self.list_digests(relay, &segment_ids) {
+                Some(digests) => Request::RelayComparison(holder.peer_id, digests),
+                None => Request::RelayConfirmation(holder.peer_id, segment_ids.clone()),
+            };
             self.calls.start_call(now, relay.into(), request);
             self.questions.insert(relay.into(), (holder.peer_id, segment_ids));
         }
@@ -278,8 +322,13 @@ impl Procedure for CopyCheck {
         };
         let (holder_id, segment_ids) =
             self.questions.remove(&call.target).expect("each call has a question");
-        let bitmaps = match result {
-            Ok(Response::Copies(bitmaps)) if bitmaps.len() == segment_ids.len() => {
+        if matches!(result, Err(CallError::Unsupported(_))) && self.old_peers.insert(call.target) {
+            self.ask_holders(now);
+            return self.run_due_work(now);
+        }
+        let get_hashes = |index| Some(&self.segments.get(segment_ids.get(index)?)?.hashes);
+        let bitmaps = match result.ok().and_then(|it| select_equal_copies(it, get_hashes)) {
+            Some(bitmaps) if bitmaps.len() == segment_ids.len() => {
                 // The holder is now connected, so the lookups of nearby keys can start at it.
                 self.router.record_reply(now, call.target);
                 let (peer_id, address) = (call.target.peer_id, call.target.address);

@@ -15,8 +15,8 @@ mod splice_plan;
 
 pub use allocation::Allocation;
 pub use blob_upload::{BlobUpload, ChunkTransfer, StoredBlob};
-pub(crate) use copy_check::list_file_chunks;
 pub use copy_check::{Copies, CopyCheck, SegmentCopies, list_chunks_in_ranges};
+pub(crate) use copy_check::{list_file_chunks, select_equal_copies};
 pub use mutate_call::{MutateCall, MutationResults};
 pub(crate) use spare_blobs::SPARE_LIFETIME;
 pub use spare_blobs::{QUOTA_CHECK_BYTES, VolumeSpares};

@@ -2,17 +2,27 @@
 
 use std::ops::Range;
 
+use futures::future::try_join;
 use futures::{StreamExt, stream};
-use heronfs_proto::BootTime;
 use heronfs_proto::control::{Answer, Subject};
-use heronfs_proto::index::{BlobExtent, Entry, Mutation, Outcome};
+use heronfs_proto::index::{BlobExtent, Entry, IndexError, Mutation, Outcome, Query, Reply};
 use heronfs_proto::path::Name;
+use heronfs_proto::{BootTime, CHUNKS_PER_SEGMENT, ChunkBitmap, SegmentHashes, SegmentId};
 
 use crate::error::expect_reply;
 use crate::sequence::{Copies, CopyCheck, Splice, list_chunks_in_ranges, list_file_chunks};
-use crate::{Client, Result};
+use crate::{Client, Error, Result};
 
 const MAX_CONCURRENT_LOOKUPS: usize = 32;
+/// Each compared chunk can cost its holders a seek, within the 2 s of a confirmation. So the content
+/// of a larger file is compared in a sample, of at least 2 chunks of each segment.
+const MAX_COMPARED_CHUNK_COUNT: usize = 256;
+
+/// Returns at most `max_count` evenly spaced bits of `chunks`, including the last.
+fn sample_chunks(segment_id: SegmentId, chunks: ChunkBitmap, max_count: usize) -> ChunkBitmap {
+    let bits = Vec::from_iter(segment_id.list_chunks(chunks).map(|chunk_id| chunk_id.bit()));
+    bits.iter().rev().step_by(bits.len().div_ceil(max_count).max(1)).sum()
+}
 
 impl Client {
     /// Applies `mutation`, which makes a version of the existing `blobs`, once 3 live peers have
@@ -66,15 +76,37 @@ impl Client {
         Some(splice)
     }
 
-    /// Looks up the holders of each segment of `copies`.
+    /// Returns the index's hashes of `chunks`, or none if their blob is not live.
+    pub(crate) async fn get_segment_hashes(
+        &self,
+        segment_id: SegmentId,
+        chunks: ChunkBitmap,
+    ) -> Result<SegmentHashes> {
+        let (blob_id, start) = (segment_id.blob_id, segment_id.index * CHUNKS_PER_SEGMENT);
+        let query =
+            Query::GetChunkHashes { blob_id, chunk_range: start..start + CHUNKS_PER_SEGMENT };
+        let page = match self.query(blob_id.volume_id, query).await {
+            Err(Error::Index(IndexError::NoSuchBlob(_))) => return Ok(SegmentHashes::default()),
+            reply => expect_reply!(reply?, Reply::ChunkHashes(page) => page)?,
+        };
+        let hashes = segment_id.list_chunks(ChunkBitmap::MAX).zip(page.hashes);
+        Ok(hashes.filter(|(chunk_id, _)| chunk_id.bit() & chunks != 0).collect())
+    }
+
+    /// Looks up the holders of each segment of `copies`, and the hashes to compare.
     async fn add_holders(&self, copies: &mut Copies) -> Result<()> {
-        let lookups = stream::iter(Vec::from_iter(copies.keys().copied()))
-            .map(async |segment_id| (segment_id, self.look_up(Subject::Holders(segment_id)).await));
+        let max_count = (MAX_COMPARED_CHUNK_COUNT / copies.len().max(1)).max(2);
+        let samples = copies.iter().map(|(&id, it)| (id, sample_chunks(id, it.chunks, max_count)));
+        let lookups = stream::iter(Vec::from_iter(samples)).map(async |(segment_id, chunks)| {
+            let hashes = self.get_segment_hashes(segment_id, chunks);
+            (segment_id, try_join(self.look_up(Subject::Holders(segment_id)), hashes).await)
+        });
         let mut lookups = lookups.buffer_unordered(MAX_CONCURRENT_LOOKUPS);
-        while let Some((segment_id, answer)) = lookups.next().await {
-            if let Answer::Holders(holders) = answer? {
-                let contacts = holders.iter().map(|holder| holder.contact);
-                copies.entry(segment_id).or_default().holders.extend(contacts);
+        while let Some((segment_id, result)) = lookups.next().await {
+            let ((answer, hashes), segment) = (result?, copies.entry(segment_id).or_default());
+            segment.hashes = hashes;
+            if let Answer::Holders(holders) = answer {
+                segment.holders.extend(holders.iter().map(|holder| holder.contact));
             }
         }
         Ok(())

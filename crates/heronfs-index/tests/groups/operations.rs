@@ -140,7 +140,7 @@ impl Cluster {
     ) -> Result<IndexRequest, IndexError> {
         let request =
             IndexRequest::Query { query: Query::GetSequence, consistency: Consistency::Tentative };
-        let IndexResponse { sequence, result } = self.call(peer, request);
+        let IndexResponse { sequence, result, .. } = self.call(peer, request);
         let request_id = RequestId { sequence, nonce: self.generate_number().into() };
         result.map(|_| IndexRequest::Mutate { request_id, mutations })
     }

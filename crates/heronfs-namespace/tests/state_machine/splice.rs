@@ -92,7 +92,8 @@ pub fn keep_blocks(group: &mut Group, base: &Entry, indexes: &[u64]) -> Result<E
 fn list_readable_blocks(group: &Group, entry: &Entry) -> Vec<u32> {
     let open = Query::Open { path: parse_path("edited"), version: None, range: 0..1 };
     let [opened, renewed] = [open, Query::Renew(entry.version)].map(|query| {
-        let mut response = IndexResponse { sequence: 1, result: group.run_query(query) };
+        let mut response =
+            IndexResponse { sequence: 1, result: group.run_query(query), epochs: None };
         response.get_capability_mut().unwrap().1.restrictions
     });
     assert_eq!(opened, renewed);

@@ -84,6 +84,10 @@ pub(super) async fn run_background_scrub(
             }
             if let Some(chunk_id) = cursor {
                 plane.verify_chunk(DiskClass::Idle, chunk_id).await;
+                let segment_id = chunk_id.segment_id();
+                if is_new_pass || position.cursor.map(ChunkId::segment_id) != Some(segment_id) {
+                    plane.core.send_input(crate::PeerInput::CompareSegment(segment_id)).await;
+                }
             }
             position = Position { cursor, due_at: next_time };
         }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use heronfs_net::{CallDriver, ControlEvent, ControlPool, Network, Responder};
 use heronfs_proto::control::{Answer, GroupQuery, Request, Response, Subject};
 use heronfs_proto::index::{IndexRequest, IndexResponse};
-use heronfs_proto::{BootTime, Identity, PeerId, RingKey, Role, SegmentId};
+use heronfs_proto::{BootTime, Identity, PeerId, RingKey, Role};
 use heronfs_routing::{IndexCall, Lookup, Router};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
@@ -87,11 +87,12 @@ impl ClientService {
                     tokio::spawn(self.clone().relay_query(identity, query, responder));
                 }
                 Request::RelayConfirmation(holder_id, segment_ids) => {
-                    tokio::spawn(self.clone().relay_confirmation(
-                        holder_id,
-                        segment_ids,
-                        responder,
-                    ));
+                    let request = Request::ConfirmCopies(segment_ids);
+                    tokio::spawn(self.clone().relay_confirmation(holder_id, request, responder));
+                }
+                Request::RelayComparison(holder_id, digests) => {
+                    let request = Request::CompareCopies(digests);
+                    tokio::spawn(self.clone().relay_confirmation(holder_id, request, responder));
                 }
                 request => {
                     let event =
@@ -156,7 +157,7 @@ impl ClientService {
     async fn relay_confirmation(
         self: Arc<Self>,
         holder_id: PeerId,
-        segment_ids: Vec<SegmentId>,
+        request: Request,
         responder: Responder,
     ) {
         let confirm_copies = async {
@@ -166,7 +167,7 @@ impl ClientService {
             let answer = CallDriver::new(&self.pool, &self.router).run_procedure(lookup).await;
             let Ok(Answer::Peers(peers)) = answer else { return None };
             let holder = peers.into_iter().find(|peer| peer.peer_id == holder_id)?;
-            self.pool.call(holder, Request::ConfirmCopies(segment_ids)).await.ok()
+            CallDriver::new(&self.pool, &self.router).confirm_copies(holder, request).await.ok()
         };
         let response = tokio::time::timeout(MAX_RELAY_TIMEOUT, confirm_copies).await.ok().flatten();
         let describe_failure = || Response::Failed(format!("peer {holder_id} did not answer"));

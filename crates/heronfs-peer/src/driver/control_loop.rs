@@ -214,9 +214,8 @@ impl ControlLoop {
             PeerOutput::Delete(segment_id, chunks) => {
                 self.bulk_runtime.spawn(self.plane.clone().delete_chunks(segment_id, chunks));
             }
-            PeerOutput::Verify(verify_id, segment_id, chunks) => {
-                let verifying = self.plane.clone().verify_chunks(verify_id, segment_id, chunks);
-                self.bulk_runtime.spawn(verifying);
+            PeerOutput::ReadChunks(read) => {
+                self.bulk_runtime.spawn(self.plane.clone().read_chunks(read));
             }
             PeerOutput::CheckCopies(token, copies) => {
                 tokio::spawn(check_copies(self.plane.clone(), token, copies));

@@ -9,8 +9,10 @@ use heronfs_exchange::{DiskClass, DiskJob};
 use heronfs_net::Network;
 use heronfs_proto::hash_tree::merge_hashes;
 use heronfs_proto::transfer::{ChunkDigest, ChunkHeader, Contention, TrafficClass, UploadFailure};
-use heronfs_proto::{BootTime, ChunkBitmap, ChunkId, Identity, SegmentId};
-use heronfs_replica::VerifyId;
+use heronfs_proto::{
+    BLOCK_BYTES, BootTime, ChunkBitmap, ChunkId, Hash, Identity, SegmentHashes, SegmentId,
+};
+use heronfs_replica::{ChunkRead, ChunkReadResult};
 use heronfs_store::{Store, StoreError};
 use heronfs_transfer::{BlockTraffic, ChunkSink};
 use tokio::sync::{Notify, mpsc, oneshot};
@@ -24,6 +26,8 @@ use crate::{PeerCore, PeerInput};
 /// A witness confirms the chunks that it has re-hashed by then. A slow disk could not finish a
 /// segment before the dropper's timeout of 10 s, and would repeat the work for ever.
 const VERIFY_TIME_LIMIT: Duration = Duration::from_secs(6);
+/// Each trailer can need a seek, so this many delay other reads about as much as one chunk does.
+const TRAILERS_PER_JOB: usize = 8;
 
 /// Work for the control thread, which owns the [`PeerCore`].
 #[expect(clippy::large_enum_variant, reason = "the large variant is the frequent one")]
@@ -128,20 +132,42 @@ impl DataPlane {
         self.scan_request.notify_one();
     }
 
-    pub(super) async fn verify_chunks(
-        self: Arc<Self>,
-        verify_id: VerifyId,
-        segment_id: SegmentId,
-        chunks: ChunkBitmap,
-    ) {
-        let (mut intact, deadline) = (0, BootTime::now() + VERIFY_TIME_LIMIT);
+    /// Performs a [`crate::PeerOutput::ReadChunks`].
+    pub(super) async fn read_chunks(self: Arc<Self>, read: ChunkRead) {
+        let ChunkRead { id, segment_id, chunks, chunks_to_verify } = read;
+        let deadline = BootTime::now() + VERIFY_TIME_LIMIT;
         let class = DiskClass::Replication(TrafficClass::Background);
-        for chunk_id in segment_id.list_chunks(chunks).take_while(|_| BootTime::now() < deadline) {
+        let mut result = ChunkReadResult { id, hashes: SegmentHashes::default(), intact: 0 };
+        let chunk_ids = Vec::from_iter(segment_id.list_chunks(chunks));
+        for batch in chunk_ids.chunks(TRAILERS_PER_JOB).take_while(|_| BootTime::now() < deadline) {
+            result.hashes.extend(self.read_chunk_hashes(class, batch.to_vec()).await);
+        }
+        let chunk_ids = segment_id.list_chunks(chunks_to_verify);
+        for chunk_id in chunk_ids.take_while(|_| BootTime::now() < deadline) {
             if self.verify_chunk(class, chunk_id).await == VerifyOutcome::Intact {
-                intact |= chunk_id.bit();
+                result.intact |= chunk_id.bit();
             }
         }
-        self.core.send_input(PeerInput::VerifyFinished(verify_id, intact)).await;
+        self.core.send_input(PeerInput::ChunksRead(result)).await;
+    }
+
+    /// Returns the hash in each readable trailer, and withdraws the chunks that are lost.
+    async fn read_chunk_hashes(
+        &self,
+        class: DiskClass,
+        chunk_ids: Vec<ChunkId>,
+    ) -> Vec<(ChunkId, Hash)> {
+        let byte_count = (chunk_ids.len() * BLOCK_BYTES) as u64;
+        let read = move |store: &Store| {
+            Vec::from_iter(chunk_ids.into_iter().map(|id| (id, read_chunk_hash(store, id))))
+        };
+        let results =
+            self.disk.run_queued(DiskJob { class, byte_count, is_write: false }, read).await;
+        for &(chunk_id, _) in results.iter().filter(|(_, it)| *it == Err(VerifyOutcome::Lost)) {
+            tracing::error!(%chunk_id, "withdrawing a chunk whose trailer is unreadable");
+            self.withdraw_chunk(chunk_id).await;
+        }
+        results.into_iter().filter_map(|(chunk_id, hash)| Some((chunk_id, hash.ok()?))).collect()
     }
 
     pub(super) async fn delete_chunks(self: Arc<Self>, segment_id: SegmentId, chunks: ChunkBitmap) {
@@ -165,6 +191,12 @@ pub(super) enum VerifyOutcome {
     Lost,
     /// The chunk was deleted or withdrawn meanwhile, or the check could not run.
     Unknown,
+}
+
+/// Returns the hash in the trailer of `chunk_id`, or what the failure says about the copy.
+pub(super) fn read_chunk_hash(store: &Store, chunk_id: ChunkId) -> Result<Hash, VerifyOutcome> {
+    let result = store.open_chunk(chunk_id).map(|file| file.chunk_hash());
+    result.map_err(|error| classify_check(store, chunk_id, &Err(error)))
 }
 
 /// Decides what `result`, of a check of `chunk_id`, says about the copy.

@@ -4,14 +4,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use heronfs_proto::{ChunkBitmap, ChunkId, SegmentId};
+use heronfs_proto::ChunkId;
 use heronfs_store::{Store, StoreError};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use super::data_plane::{DataPlane, VerifyOutcome, classify_check};
+use super::data_plane::{DataPlane, VerifyOutcome, classify_check, read_chunk_hash};
 use super::disk::{Disk, Priority};
-use crate::{PeerInput, RequestToken};
+use crate::{CheckedCopies, PeerInput, RequestToken};
 
 /// The interval of the checks that write nothing.
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
@@ -28,16 +28,25 @@ const MIN_BATCH_LENGTH: usize = 256;
 pub(super) async fn check_copies(
     plane: Arc<DataPlane>,
     token: RequestToken,
-    mut copies: Vec<(SegmentId, ChunkBitmap)>,
+    mut copies: Vec<CheckedCopies>,
 ) {
     let disk = plane.disk.clone();
     let check_files = move || {
         let mut lost_ids = Vec::new();
-        for (segment_id, chunks) in &mut copies {
-            for chunk_id in segment_id.list_chunks(*chunks) {
-                let outcome = check_file(&disk, chunk_id);
+        for segment in &mut copies {
+            for chunk_id in segment.segment_id.list_chunks(segment.chunks) {
+                let mut outcome = check_file(&disk, chunk_id);
+                if outcome == VerifyOutcome::Intact
+                    && segment.get_compared_chunks() & chunk_id.bit() != 0
+                {
+                    let _running = disk.running.start_operation();
+                    match read_chunk_hash(disk.store(), chunk_id) {
+                        Ok(hash) => segment.hashes.extend([(chunk_id, hash)]),
+                        Err(failure) => outcome = failure,
+                    }
+                }
                 if outcome != VerifyOutcome::Intact {
-                    *chunks &= !chunk_id.bit();
+                    segment.chunks &= !chunk_id.bit();
                 }
                 lost_ids.extend((outcome == VerifyOutcome::Lost).then_some(chunk_id));
             }

@@ -49,7 +49,8 @@ mod tests {
         let (sender, events) = mpsc::channel(4);
         for index in 0..3 {
             let (incarnation, body) = (Incarnation(0), ReplicaBody::Digest(None));
-            let message = PeerMessage::Replica(ReplicaMessage { incarnation, body });
+            let message =
+                PeerMessage::Replica(ReplicaMessage { incarnation, body, epochs: Vec::new() });
             sender
                 .try_send(ControlEvent::Message { sender: build_contact(index), message })
                 .unwrap();

@@ -10,13 +10,13 @@ use heronfs_cache::{CacheConfig, DiskAccess, Host, HostCache, Requester};
 use heronfs_exchange::{DiskClass, DiskJob, DiskStatus, Exchange, ExchangeConfig, Locator};
 use heronfs_net::{CallDriver, ControlPool};
 use heronfs_proto::control::Answer;
-use heronfs_proto::index::{BlobStatus, Consistency, IndexRequest, Query, Reply};
-use heronfs_proto::{BlobId, BootTime};
+use heronfs_proto::index::{BlobStatus, Consistency, IndexRequest, IndexResponse, Query, Reply};
+use heronfs_proto::{BlobId, BootTime, VolumeId};
 use heronfs_routing::{Group, IndexCall, Lookup, Procedure, Router};
 
 use super::data_plane::DataPlane;
-use crate::PeerConfig;
 use crate::repair_rate::Direction;
+use crate::{PeerConfig, PeerCore};
 
 const CACHE_DIRECTORY: &str = "cache";
 /// A chunk that the cache reads or writes delays the next reader by up to its own time. Above this
@@ -74,10 +74,16 @@ impl PeerHost {
         CallDriver::new(&self.pool, &self.router).run_procedure(procedure).await
     }
 
-    async fn query_group(&self, group: Group, query: Query) -> Option<Reply> {
+    /// Returns the reply of the index of `volume_id`, unless a forced recovery supersedes it.
+    async fn query_group(&self, volume_id: VolumeId, query: Query) -> Option<Reply> {
+        let group = Group::from(volume_id);
         let request = IndexRequest::Query { query, consistency: Consistency::Tentative };
         let call = IndexCall::new(BootTime::now(), &self.router, group, request, CALL_TIMEOUT);
-        self.run_procedure(call).await.ok()?.result.ok()
+        let IndexResponse { result, epochs, .. } = self.run_procedure(call).await.ok()?;
+        let accept_answer = move |core: &mut PeerCore| {
+            core.accept_answer(BootTime::now(), volume_id, epochs.as_deref())
+        };
+        self.plane.core.access_core(accept_answer).await?.then_some(result.ok()?)
     }
 }
 
@@ -102,11 +108,12 @@ impl Host for PeerHost {
     fn list_dead_blobs(&self, blob_ids: Vec<BlobId>) -> BoxFuture<'_, Vec<BlobId>> {
         let (volume_id, query) = (blob_ids[0].volume_id, Query::GetBlobStatuses(blob_ids.clone()));
         async move {
-            let Some(Reply::BlobStatuses(statuses)) =
-                self.query_group(volume_id.into(), query).await
+            let Some(Reply::BlobStatuses(statuses)) = self.query_group(volume_id, query).await
             else {
                 // A deleted volume has no voters.
-                let reply = self.query_group(Group::Root, Query::GetDeletedVolume(volume_id)).await;
+                let reply = self
+                    .query_group(VolumeId::root_group(), Query::GetDeletedVolume(volume_id))
+                    .await;
                 let is_deleted = matches!(reply, Some(Reply::DeletedVolume(Some(_))));
                 return if is_deleted { blob_ids } else { Vec::new() };
             };

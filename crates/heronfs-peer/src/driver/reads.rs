@@ -114,6 +114,11 @@ impl ChunkSource for StoredChunks {
             let (plane, suspect_ids) = (self.plane.clone(), self.suspect_ids.clone());
             tokio::spawn(async move {
                 plane.verify_chunk(DiskClass::Replication(TrafficClass::Repair), chunk_id).await;
+                // A chunk that matches its trailer can still differ from the reader's hash.
+                plane
+                    .core
+                    .send_input(crate::PeerInput::CompareSegment(chunk_id.segment_id()))
+                    .await;
                 suspect_ids.lock().remove(&chunk_id);
             });
         }

@@ -15,12 +15,16 @@ fn list_chunks(store: &Store) -> impl Iterator<Item = ChunkId> + use<> {
     store.get_inventory().into_iter().flat_map(|(segment_id, held)| segment_id.list_chunks(held))
 }
 
-/// Re-hashes every chunk at once, at low priority.
+/// Re-hashes every chunk at once, at low priority, and has each segment compared with the index.
 pub(super) async fn run_requested_scrub(plane: Arc<DataPlane>) {
     let chunk_ids: Vec<_> = list_chunks(plane.disk.store()).collect();
     let total_chunk_count = chunk_ids.len() as u64;
     let mut progress = ScrubProgress { total_chunk_count, is_running: true, ..Default::default() };
+    let mut segment_id = None;
     for chunk_id in chunk_ids {
+        if segment_id.replace(chunk_id.segment_id()) != segment_id {
+            plane.core.send_input(PeerInput::CompareSegment(chunk_id.segment_id())).await;
+        }
         plane.core.send_input(PeerInput::ScrubProgress(progress)).await;
         let outcome = plane.verify_chunk(DiskClass::Idle, chunk_id).await;
         progress.checked_chunk_count += u64::from(outcome != VerifyOutcome::Unknown);

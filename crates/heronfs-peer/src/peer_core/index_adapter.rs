@@ -91,8 +91,9 @@ impl PeerCore {
                 }
             }
             IndexOutput::Hosting { group, status } => {
-                if status.is_some() {
+                if let Some(hosted) = &status {
                     self.record_stored_log();
+                    self.check_own_epoch(now, group, hosted);
                 }
                 self.update_hosted_group(now, group, status);
             }

@@ -8,8 +8,10 @@ use heronfs_proto::admin::ScrubProgress;
 use heronfs_proto::control::{CallError, PeerMessage, Request, Response, Target};
 use heronfs_proto::ring::DialOutcome;
 use heronfs_proto::transfer::TrafficClass;
-use heronfs_proto::{ChunkBitmap, ChunkId, Contact, Identity, PeerId, SegmentId};
-use heronfs_replica::{ReplicaConfig, VerifyId};
+use heronfs_proto::{
+    ChunkBitmap, ChunkId, Contact, Identity, PeerId, SegmentDigest, SegmentHashes, SegmentId,
+};
+use heronfs_replica::{ChunkRead, ChunkReadResult, ReplicaConfig};
 use heronfs_ring::{ConnectionFailure, RingConfig};
 use heronfs_routing::CallId;
 
@@ -51,6 +53,26 @@ pub struct HostState {
     pub is_downlink_busy: bool,
 }
 
+/// One segment of a [`PeerOutput::CheckCopies`].
+#[derive(Clone, Debug)]
+pub struct CheckedCopies {
+    /// The segment.
+    pub segment_id: SegmentId,
+    /// The counted chunks. The driver removes those whose files are not present.
+    pub chunks: ChunkBitmap,
+    /// The caller's digest, if it sent one.
+    pub expected: Option<SegmentDigest>,
+    /// The driver adds the stored hash of each chunk in [`Self::get_compared_chunks`].
+    pub hashes: SegmentHashes,
+}
+
+impl CheckedCopies {
+    /// Returns the counted chunks that the caller's digest covers.
+    pub fn get_compared_chunks(&self) -> ChunkBitmap {
+        self.expected.map_or(0, |digest| digest.chunks & self.chunks)
+    }
+}
+
 /// An event for [`super::PeerCore::handle_input`].
 #[derive(Debug)]
 pub enum PeerInput {
@@ -79,11 +101,12 @@ pub enum PeerInput {
     ChunkLost(ChunkId),
     /// Ends a [`PeerOutput::Delete`].
     DeleteFinished(SegmentId, ChunkBitmap),
-    /// Ends a [`PeerOutput::Verify`], with the chunks that are intact. Report each corrupt one
-    /// with [`Self::ChunkLost`] first.
-    VerifyFinished(VerifyId, ChunkBitmap),
-    /// Ends a [`PeerOutput::CheckCopies`], with the chunks whose files are present.
-    CopiesChecked(RequestToken, Vec<(SegmentId, ChunkBitmap)>),
+    /// Ends a [`PeerOutput::ReadChunks`]. Report each corrupt chunk with [`Self::ChunkLost`] first.
+    ChunksRead(ChunkReadResult),
+    /// Ends a [`PeerOutput::CheckCopies`].
+    CopiesChecked(RequestToken, Vec<CheckedCopies>),
+    /// A scrub has reached this segment, or a reader suspects it, so it should be compared with the index.
+    CompareSegment(SegmentId),
     /// Ends a [`PeerOutput::CountChunkFiles`]. The error is the reason why the files cannot be
     /// listed or read.
     ChunkFilesCounted(RequestToken, Result<u64, String>),
@@ -131,10 +154,10 @@ pub enum PeerOutput {
     CancelPull(ChunkId),
     /// Delete chunks from the disk.
     Delete(SegmentId, ChunkBitmap),
-    /// Re-hash chunks from the disk.
-    Verify(VerifyId, SegmentId, ChunkBitmap),
+    /// Read hashes from the disk, and re-hash chunks.
+    ReadChunks(ChunkRead),
     /// Check that the files of these chunks are on the disk, to answer a request.
-    CheckCopies(RequestToken, Vec<(SegmentId, ChunkBitmap)>),
+    CheckCopies(RequestToken, Vec<CheckedCopies>),
     /// Count the chunk files on the disk, also the withdrawn ones, to answer a request.
     CountChunkFiles(RequestToken),
     /// Open a new connection to this peer, and close it.

@@ -1,8 +1,10 @@
 //! The sans-IO state machine of one peer.
 
+mod copies;
 mod faults;
 mod history;
 mod index_adapter;
+mod index_checks;
 mod interface;
 mod lifecycle;
 mod procedures;
@@ -225,10 +227,13 @@ impl PeerCore {
                 }
                 self.notify_replica(now, ReplicaInput::DeleteFinished(segment_id, chunks));
             }
-            PeerInput::VerifyFinished(verify_id, intact) => {
-                self.notify_replica(now, ReplicaInput::VerifyFinished(verify_id, intact));
+            PeerInput::ChunksRead(result) => {
+                self.notify_replica(now, ReplicaInput::ChunksRead(result));
             }
-            PeerInput::CopiesChecked(token, copies) => self.confirm_copies(token, copies),
+            PeerInput::CopiesChecked(token, copies) => self.confirm_copies(now, token, copies),
+            PeerInput::CompareSegment(segment_id) => {
+                self.notify_replica(now, ReplicaInput::CompareSegment(segment_id));
+            }
             PeerInput::ChunkFilesCounted(token, file_count) => {
                 let response = self.build_retire_response(file_count);
                 self.outputs.push_back(PeerOutput::Reply(token, response));
@@ -398,17 +403,21 @@ impl PeerCore {
                     DeleteReason::Dropped => &mut self.counters.dropped_chunk_count,
                     DeleteReason::Reclaimed => &mut self.counters.reclaimed_chunk_count,
                     DeleteReason::Lost => &mut self.counters.corrupt_chunk_count,
+                    DeleteReason::Mismatched => {
+                        for chunk_id in segment_id.list_chunks(chunks) {
+                            tracing::error!(%chunk_id, "deleting a chunk whose hash is not that in the index");
+                        }
+                        &mut self.counters.corrupt_chunk_count
+                    }
                 } += u64::from(chunks.count_ones());
                 PeerOutput::Delete(segment_id, chunks)
             }
-            ReplicaOutput::Verify(verify_id, segment_id, chunks) => {
-                PeerOutput::Verify(verify_id, segment_id, chunks)
-            }
+            ReplicaOutput::ReadChunks(read) => PeerOutput::ReadChunks(read),
             ReplicaOutput::PersistMetadata(segment_id, value) => {
                 PeerOutput::PersistMetadata(segment_id, value)
             }
-            ReplicaOutput::CheckBlobs(blob_ids) => {
-                return self.procedures.check_blobs(now, self.ring.view(), blob_ids);
+            ReplicaOutput::CheckIndex(check) => {
+                return self.procedures.check_index(now, self.ring.view(), check);
             }
             ReplicaOutput::LookUpSwarm(key) => {
                 return self.start_lookup(now, LookupUser::Replica, key);
@@ -423,19 +432,12 @@ impl PeerCore {
 
     fn handle_completion(&mut self, now: BootTime, completion: Completion) {
         match completion {
-            Completion::Volume(input) => {
-                input.into_iter().for_each(|input| self.notify_index(input));
+            Completion::Deletion { volume_id, request_time, response } => {
+                self.finish_deletion_check(now, volume_id, request_time, response);
                 self.procedures.start_queued_check(now, self.ring.view());
             }
             Completion::Root { is_available } => self.finish_root_check(now, is_available),
-            Completion::Blobs { blob_ids, dead_blob_ids } => {
-                let dead_blob_ids = dead_blob_ids.unwrap_or_else(|| {
-                    let volume_id = blob_ids[0].volume_id;
-                    self.procedures.check_deletion(now, self.ring.view(), volume_id, None);
-                    Vec::new()
-                });
-                self.notify_replica(now, ReplicaInput::BlobsChecked { blob_ids, dead_blob_ids });
-            }
+            Completion::Index(check, response) => self.finish_index_check(now, check, response),
             Completion::Peers(LookupUser::Replica, key, members) => {
                 self.notify_replica(now, ReplicaInput::SwarmFound(key, members));
             }

@@ -3,15 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use heronfs_index::IndexInput;
 use heronfs_proto::control::{Answer, CallError, Location, Response, Subject};
-use heronfs_proto::index::{BlobStatus, Consistency, IndexRequest, IndexResponse, Query, Reply};
-use heronfs_proto::{BlobId, BootTime, Contact, RingKey, VolumeId};
+use heronfs_proto::index::{Consistency, IndexRequest, IndexResponse, Query};
+use heronfs_proto::{BootTime, Contact, RingKey, VolumeId};
+use heronfs_replica::IndexCheck;
 use heronfs_ring::View;
 use heronfs_routing::{
-    CallId, Group, IndexCall, Lookup, Output, Procedure, Relay, RelayMode, Router, RoutingError,
+    CallId, Group, IndexCall, Lookup, Output, Procedure, Relay, RelayMode, Router,
 };
 
+use super::index_checks::build_request;
 use super::{PeerOutput, RequestToken};
 
 /// A lookup or an index call fails after this long.
@@ -26,10 +27,14 @@ const MAX_DELETION_CHECK_COUNT: usize = 16;
 pub(super) enum Completion {
     /// The swarm or the voters of a key; empty if the lookup failed.
     Peers(LookupUser, RingKey, Vec<Contact>),
-    /// The blobs of a query, and those that the index declared dead, unless no group knew them.
-    Blobs { blob_ids: Vec<BlobId>, dead_blob_ids: Option<Vec<BlobId>> },
-    /// What the index must learn from the root group's answer about the deletion of a volume.
-    Volume(Option<IndexInput>),
+    /// A holder's question, and the response if there was one.
+    Index(IndexCheck, Option<IndexResponse>),
+    /// The arguments of [`Procedures::check_deletion`], and the response if there was one.
+    Deletion {
+        volume_id: VolumeId,
+        request_time: Option<BootTime>,
+        response: Option<IndexResponse>,
+    },
     /// Whether the root group has answered a linearizable read.
     Root { is_available: bool },
 }
@@ -52,7 +57,7 @@ pub(super) enum LookupUser {
 #[derive(Debug)]
 enum Task {
     Lookup(LookupUser, RingKey, Box<Lookup>),
-    Blobs(Vec<BlobId>, Box<IndexCall>),
+    Index(IndexCheck, Box<IndexCall>),
     Deletion(VolumeId, Option<BootTime>, Box<IndexCall>),
     Root(Box<IndexCall>),
     Relay((Subject, RelayMode), Box<Relay>),
@@ -66,8 +71,6 @@ pub(super) struct Procedures {
     task_ids: BTreeMap<CallId, u64>,
     /// The requests that wait for each running relay.
     relay_callers: BTreeMap<(Subject, RelayMode), Vec<RequestToken>>,
-    /// The deleted volumes of which this peer has stored a chunk or the index since its start.
-    deleted_volume_ids: BTreeSet<VolumeId>,
     /// The arguments of the deletion checks that have not started, oldest first.
     queued_checks: VecDeque<(VolumeId, Option<BootTime>)>,
     /// The volume of each queued or running check, and whether the check is linearizable.
@@ -84,7 +87,6 @@ impl Procedures {
             tasks: BTreeMap::new(),
             task_ids: BTreeMap::new(),
             relay_callers: BTreeMap::new(),
-            deleted_volume_ids: BTreeSet::new(),
             queued_checks: VecDeque::new(),
             pending_checks: BTreeSet::new(),
             next_task_id: 0,
@@ -109,15 +111,17 @@ impl Procedures {
         self.insert_task(Task::Lookup(user, key, lookup.into()));
     }
 
-    /// Asks the index about `blob_ids`, which are of one volume and not empty.
-    pub(super) fn check_blobs(&mut self, now: BootTime, view: &View, blob_ids: Vec<BlobId>) {
-        let group = Group::from(blob_ids[0].volume_id);
+    /// Sends `check` to the index of its volume.
+    pub(super) fn check_index(&mut self, now: BootTime, view: &View, check: IndexCheck) {
+        let (group, request) = (Group::from(check.get_volume_id()), build_request(&check));
         self.add_contacts(now, view, group.ring_key());
-        // At any consistency, only the leader declares a blob dead, from a state that is on 3 peers.
-        let query = Query::GetBlobStatuses(blob_ids.clone());
-        let request = IndexRequest::Query { query, consistency: Consistency::Tentative };
         let call = IndexCall::new(now, &self.router, group, request, PROCEDURE_TIMEOUT);
-        self.insert_task(Task::Blobs(blob_ids, call.into()));
+        self.insert_task(Task::Index(check, call.into()));
+    }
+
+    /// Makes the next calls to `group` start at `voters`.
+    pub(super) fn set_voters(&self, now: BootTime, group: RingKey, voters: Vec<Contact>) {
+        self.router.set_voters(now, group, voters);
     }
 
     /// Asks the root group whether `volume_id` is deleted, unless such a query is pending. With the
@@ -204,7 +208,7 @@ impl Procedures {
         let Some(task_id) = self.task_ids.remove(&call_id) else { return };
         match self.tasks.get_mut(&task_id) {
             Some(Task::Lookup(.., lookup)) => lookup.handle_response(now, call_id, result),
-            Some(Task::Blobs(_, call) | Task::Deletion(.., call) | Task::Root(call)) => {
+            Some(Task::Index(_, call) | Task::Deletion(.., call) | Task::Root(call)) => {
                 call.handle_response(now, call_id, result)
             }
             Some(Task::Relay(_, relay)) => relay.handle_response(now, call_id, result),
@@ -218,7 +222,7 @@ impl Procedures {
             if task.poll_timeout().is_some_and(|deadline| deadline <= now) {
                 match task {
                     Task::Lookup(.., lookup) => lookup.handle_timeout(now),
-                    Task::Blobs(_, call) | Task::Deletion(.., call) | Task::Root(call) => {
+                    Task::Index(_, call) | Task::Deletion(.., call) | Task::Root(call) => {
                         call.handle_timeout(now)
                     }
                     Task::Relay(_, relay) => relay.handle_timeout(now),
@@ -248,31 +252,14 @@ impl Procedures {
                         }
                     })
                 }
-                Some(Task::Blobs(blob_ids, call)) => {
-                    drain_outputs(&mut **call, task_id, task_ids, outputs).map(|result| {
-                        complete_blob_check(
-                            std::mem::take(blob_ids),
-                            result,
-                            &self.deleted_volume_ids,
-                        )
-                    })
+                Some(Task::Index(check, call)) => {
+                    drain_outputs(&mut **call, task_id, task_ids, outputs)
+                        .map(|result| Completion::Index(check.clone(), result.ok()))
                 }
                 Some(&mut Task::Deletion(volume_id, request_time, ref mut call)) => {
                     drain_outputs(&mut **call, task_id, task_ids, outputs).map(|result| {
                         self.pending_checks.remove(&(volume_id, request_time.is_some()));
-                        Completion::Volume(match result.map(|response| response.result) {
-                            Ok(Ok(Reply::DeletedVolume(Some(_)))) => {
-                                self.deleted_volume_ids.insert(volume_id);
-                                Some(IndexInput::VolumeDeleted(volume_id))
-                            }
-                            Ok(Ok(Reply::DeletedVolume(None))) => {
-                                request_time.map(|request_time| IndexInput::VolumeConfirmed {
-                                    volume_id,
-                                    request_time,
-                                })
-                            }
-                            _ => None,
-                        })
+                        Completion::Deletion { volume_id, request_time, response: result.ok() }
                     })
                 }
                 Some(Task::Root(call)) => drain_outputs(&mut **call, task_id, task_ids, outputs)
@@ -304,7 +291,7 @@ impl Task {
     fn poll_timeout(&self) -> Option<BootTime> {
         match self {
             Self::Lookup(.., lookup) => lookup.poll_timeout(),
-            Self::Blobs(_, call) | Self::Deletion(.., call) | Self::Root(call) => {
+            Self::Index(_, call) | Self::Deletion(.., call) | Self::Root(call) => {
                 call.poll_timeout()
             }
             Self::Relay(_, relay) => relay.poll_timeout(),
@@ -331,28 +318,4 @@ fn drain_outputs<P: Procedure>(
             Output::Finished(outcome) => return Some(outcome),
         }]);
     }
-}
-
-/// A blob is dead only if the index says so: an error or a malformed reply declares none dead.
-fn complete_blob_check(
-    blob_ids: Vec<BlobId>,
-    result: Result<IndexResponse, RoutingError>,
-    deleted_volume_ids: &BTreeSet<VolumeId>,
-) -> Completion {
-    let dead_blob_ids = match result.map(|response| response.result) {
-        _ if deleted_volume_ids.contains(&blob_ids[0].volume_id) => Some(blob_ids.clone()),
-        Ok(Ok(Reply::BlobStatuses(statuses)))
-            if statuses.len() == blob_ids.len()
-                && statuses.iter().any(|status| *status != BlobStatus::Unknown) =>
-        {
-            let pairs = blob_ids.iter().zip(statuses);
-            Some(
-                pairs
-                    .filter_map(|(id, status)| (status == BlobStatus::Dead).then_some(*id))
-                    .collect(),
-            )
-        }
-        _ => None,
-    };
-    Completion::Blobs { blob_ids, dead_blob_ids }
 }

@@ -3,11 +3,9 @@
 use heronfs_index::IndexInput;
 use heronfs_proto::admin::{IndexCondition, RetireProgress, ScrubProgress};
 use heronfs_proto::consensus::GroupRequest;
-use heronfs_proto::control::{
-    Answer, Location, MAX_CONFIRMED_SEGMENTS, Request, Response, Subject,
-};
+use heronfs_proto::control::{Answer, Location, Request, Response, Subject};
 use heronfs_proto::index::IndexError;
-use heronfs_proto::{BootTime, ChunkBitmap, Identity, RingKey, Role, SegmentId, VolumeId};
+use heronfs_proto::{BootTime, Identity, RingKey, Role, VolumeId};
 use heronfs_routing::RelayMode;
 
 use super::{PeerCore, PeerFault, PeerOutput, RequestToken};
@@ -24,6 +22,8 @@ fn requires_admin(request: &Request) -> bool {
         | Request::RelayConfirmation(..)
         | Request::DelegatedQuery { .. }
         | Request::ConfirmCopies(_)
+        | Request::CompareCopies(_)
+        | Request::RelayComparison(..)
         | Request::GetStatus
         | Request::GetFeatureLevels
         | Request::ListRevocations { .. }
@@ -82,15 +82,16 @@ impl PeerCore {
             | Request::RaiseFeatureLevel(_) => {
                 Response::Failed("the transport answers this request".to_owned())
             }
-            Request::ConfirmCopies(segment_ids) if segment_ids.len() > MAX_CONFIRMED_SEGMENTS => {
-                Response::Failed(format!(
-                    "the request names {} segments, the limit is {MAX_CONFIRMED_SEGMENTS}",
-                    segment_ids.len()
-                ))
+            Request::ConfirmCopies(segment_ids) => {
+                return self.check_copies(now, token, segment_ids.into_iter().map(|id| (id, None)));
             }
-            Request::ConfirmCopies(segment_ids) => return self.check_copies(token, segment_ids),
+            Request::CompareCopies(digests) => {
+                let segments = digests.into_iter().map(|(id, digest)| (id, Some(digest)));
+                return self.check_copies(now, token, segments);
+            }
             Request::RelayQuery(_)
             | Request::DelegatedQuery { .. }
+            | Request::RelayComparison(..)
             | Request::RelayConfirmation(..) => {
                 Response::Failed("queries are relayed only on a client connection".to_owned())
             }
@@ -161,31 +162,6 @@ impl PeerCore {
             _ => Vec::new(),
         };
         Location { responder: view.local().contact, nearest: view.list_nearest(key), answer, zones }
-    }
-
-    fn get_counted_chunks(&self, segment_id: SegmentId) -> ChunkBitmap {
-        let is_counted = self.view().local().has_counted_copies();
-        if is_counted { self.replica.get_held_chunks(segment_id) } else { 0 }
-    }
-
-    /// Has the driver compare the counted chunks with the disk, because files can vanish.
-    fn check_copies(&mut self, token: RequestToken, segment_ids: Vec<SegmentId>) {
-        let copies: Vec<_> =
-            segment_ids.into_iter().map(|id| (id, self.get_counted_chunks(id))).collect();
-        if copies.iter().all(|&(_, chunks)| chunks == 0) {
-            return self.confirm_copies(token, copies);
-        }
-        self.outputs.push_back(PeerOutput::CheckCopies(token, copies));
-    }
-
-    /// Answers the request `token` with those chunks of `copies` that still count.
-    pub(super) fn confirm_copies(
-        &mut self,
-        token: RequestToken,
-        copies: Vec<(SegmentId, ChunkBitmap)>,
-    ) {
-        let bitmaps = copies.into_iter().map(|(id, chunks)| chunks & self.get_counted_chunks(id));
-        self.outputs.push_back(PeerOutput::Reply(token, Response::Copies(bitmaps.collect())));
     }
 
     /// Copies that do not count are never moved, so a retirement cannot end with such a fault, or

@@ -10,7 +10,7 @@ use super::{
     ChunkHashes, Entry, LockMode, LockSessionId, MultipartId, NodeId, UnixTime, VersionId,
 };
 use crate::path::{Name, VolumePath};
-use crate::{Access, BlobId, Capability, Contact, VolumeId};
+use crate::{Access, BlobId, Capability, Contact, SegmentId, VolumeId};
 
 /// A read. Each variant names its [`super::Reply`]. A `limit` is clamped to
 /// 1..=[`super::MAX_PAGE_LENGTH`], and `start_after` is the [`Page::next`] of the previous page.
@@ -94,6 +94,19 @@ pub enum Query {
     /// `NodeIds`: the nodes from `first` to `last` of up to [`super::MAX_PAGE_LENGTH`] locks, without the
     /// locks of `session_id`.
     ListLockedNodes { first: NodeId, last: NodeId, session_id: Option<LockSessionId> },
+    /// `SegmentHashes`, for at most 128 segments. Peers and administrators only.
+    GetSegmentHashes(Vec<SegmentId>),
+}
+
+impl Query {
+    /// Returns whether a peer deletes data because of the answer, which therefore has
+    /// [`super::IndexResponse::epochs`].
+    pub fn can_delete_data(&self) -> bool {
+        matches!(
+            self,
+            Self::GetBlobStatuses(_) | Self::GetSegmentHashes(_) | Self::GetDeletedVolume(_)
+        )
+    }
 }
 
 /// Part of a sorted list.

@@ -236,6 +236,11 @@ impl Publisher {
         self.tick_deadline.schedule(now);
     }
 
+    /// Sends every stream a digest no later than `time`.
+    pub fn schedule_digests(&mut self, time: BootTime) {
+        self.next_digest_time = self.next_digest_time.min(time);
+    }
+
     /// Queues the local state of a segment for the next batch, if it has changed. It
     /// `is_contested` if another peer still claims a chunk that it holds.
     pub fn set_state(

@@ -7,7 +7,7 @@ use std::time::Duration;
 use fixedbitset::FixedBitSet;
 use heronfs_proto::replica::{KeyRange, PageId, ReplicaBody, SegmentState, StreamDigest, Update};
 use heronfs_proto::ring::PeerInfo;
-use heronfs_proto::{BootTime, PeerId, RingKey};
+use heronfs_proto::{BootTime, PeerId, RingKey, VolumeId};
 use heronfs_ring::{NEAR_NEIGHBORS_PER_SIDE, SWARM_PEERS_PER_SIDE, Swarm, View};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -56,6 +56,8 @@ pub(crate) struct Subscriber {
 #[derive(Debug)]
 pub(crate) struct Link {
     pub peer: Arc<PeerInfo>,
+    /// The epochs that the peer last announced, which are those of its dead flags.
+    pub epochs: Vec<(VolumeId, u64)>,
     /// The peer is gone. Its records are ignored until they are purged.
     is_removed: bool,
     /// Absent for a neighbor, whose liveness the ring decides.
@@ -93,7 +95,6 @@ impl Link {
         table.mark_dirty(index);
         let segment = &mut table[index];
         let previous = segment.set_record(link_index as LinkIndex, state);
-        segment.is_dead |= state.flags.is_dead;
         if self.stale_segments.contains(index) {
             self.stale_segments.remove(index);
         } else {
@@ -168,6 +169,12 @@ impl Subscriber {
         self.indexes.get(&peer_id).map(|&link_index| &self.links[link_index])
     }
 
+    pub fn set_epochs(&mut self, peer_id: PeerId, epochs: Vec<(VolumeId, u64)>) {
+        if let Some(&link_index) = self.indexes.get(&peer_id) {
+            self.links[link_index].epochs = epochs;
+        }
+    }
+
     /// Returns whether every member of `swarm` and every guest has sent its state for `key`.
     pub fn has_all_records(&self, key: RingKey, swarm: Swarm<'_>) -> bool {
         self.pending.iter().map(|&link_index| &self.links[link_index]).all(|link| {
@@ -222,6 +229,7 @@ impl Subscriber {
             let peer_id = peer.peer_id();
             let link_index = self.links.insert(Link {
                 peer,
+                epochs: Vec::new(),
                 is_removed: false,
                 lease_deadline,
                 received: StreamDigest { stream_id: 0, update_count: 0, checksum: 0 },

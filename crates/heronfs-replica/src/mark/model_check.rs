@@ -144,8 +144,12 @@ impl Model for DropModel {
                 holder.replies.insert((witness_index, mark_number));
             }
             Action::Deliver { witness_index, mark_number } => {
-                let reply =
-                    WitnessReply { nonce: self.get_nonce(mark_number), confirmed: 1, verified: 1 };
+                let reply = WitnessReply {
+                    nonce: self.get_nonce(mark_number),
+                    confirmed: 1,
+                    verified: 1,
+                    digest: None,
+                };
                 holder.mark.as_mut()?.add_reply(PeerId(witness_index as u128), reply);
                 if holder.mark.as_ref()?.get_decision() == Some(1) {
                     (holder.mark, holder.is_unlink_queued) = (None, true);

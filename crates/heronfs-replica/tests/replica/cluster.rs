@@ -4,13 +4,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use heronfs_proto::index::BlobStatus;
 use heronfs_proto::replica::ReplicaBody;
 use heronfs_proto::ring::PeerInfo;
 use heronfs_proto::{
-    BlobId, BootTime, ChunkBitmap, ChunkId, ClusterParameters, Contact, Incarnation, PeerId,
-    RingKey, SegmentId, VolumeId,
+    BlobId, BootTime, ChunkBitmap, ChunkId, ClusterParameters, Contact, Epochs, Hash, Incarnation,
+    PeerId, RingKey, SegmentId, VolumeId,
 };
-use heronfs_replica::{DeleteReason, ReplicaConfig, ReplicaControl, ReplicaInput, ReplicaOutput};
+use heronfs_replica::{
+    ChunkRead, ChunkReadResult, DeleteReason, IndexAnswer, IndexCheck, ReplicaConfig,
+    ReplicaControl, ReplicaInput, ReplicaOutput,
+};
 use heronfs_ring::{DownReason, RingEvent, View};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -35,6 +39,11 @@ pub struct Peer {
     pub metadata: BTreeMap<SegmentId, Vec<u8>>,
     /// Chunks that fail verification.
     pub corrupt: BTreeSet<SegmentId>,
+    /// Segments whose chunks have other hashes than the index lists.
+    pub foreign: BTreeSet<SegmentId>,
+    /// The epochs in the answers that it gets from the index.
+    pub epochs: Option<Epochs>,
+    pub hash_check_count: usize,
     /// Its pulls never finish.
     pub is_disk_stalled: bool,
     pub timer_lateness: Duration,
@@ -95,6 +104,9 @@ impl Cluster {
                 disk: BTreeMap::new(),
                 metadata: BTreeMap::new(),
                 corrupt: BTreeSet::new(),
+                foreign: BTreeSet::new(),
+                epochs: None,
+                hash_check_count: 0,
                 is_disk_stalled: false,
                 timer_lateness: Duration::ZERO,
                 process: None,
@@ -327,9 +339,12 @@ impl Cluster {
             }
             Event::Pull(chunk_id, sources) if self.peers[index].pulls.remove(&chunk_id) => {
                 let holders = self.list_holders(chunk_id.segment_id());
-                let is_stored =
-                    sources.into_iter().any(|source| holders.contains(&get_index(source)));
-                if is_stored {
+                let source = sources.into_iter().map(get_index).find(|it| holders.contains(it));
+                let is_stored = source.is_some();
+                if let Some(source) = source {
+                    if self.peers[source].foreign.contains(&chunk_id.segment_id()) {
+                        self.peers[index].foreign.insert(chunk_id.segment_id());
+                    }
                     *self.peers[index].disk.entry(chunk_id.segment_id()).or_default() |=
                         chunk_id.bit();
                     self.pull_count += 1;
@@ -339,6 +354,9 @@ impl Cluster {
             }
             Event::Delete(segment_id, chunks, reason) => {
                 *self.peers[index].disk.entry(segment_id).or_default() &= !chunks;
+                if self.peers[index].disk[&segment_id] == 0 {
+                    self.peers[index].foreign.remove(&segment_id);
+                }
                 self.drop_count +=
                     if reason == DeleteReason::Dropped { chunks.count_ones() as usize } else { 0 };
                 segment_id.list_chunks(chunks).for_each(|chunk_id| self.record_count(chunk_id));
@@ -374,8 +392,10 @@ impl Cluster {
 
     fn handle_output(&mut self, index: usize, output: ReplicaOutput) {
         let peer = &mut self.peers[index];
-        if let ReplicaOutput::CheckBlobs(blob_ids) = &output {
-            peer.checked_volume_ids.push(blob_ids[0].volume_id);
+        match &output {
+            ReplicaOutput::CheckIndex(IndexCheck::Hashes(_)) => peer.hash_check_count += 1,
+            ReplicaOutput::CheckIndex(check) => peer.checked_volume_ids.push(check.get_volume_id()),
+            _ => {}
         }
         let input = match output {
             ReplicaOutput::Send(contact, message) => {
@@ -416,20 +436,32 @@ impl Cluster {
             ReplicaOutput::CancelPull(chunk_id) => {
                 ReplicaInput::PullFinished { chunk_id, is_stored: false }
             }
-            ReplicaOutput::Verify(verify_id, segment_id, chunks) => ReplicaInput::VerifyFinished(
-                verify_id,
-                if peer.corrupt.contains(&segment_id) { 0 } else { chunks },
-            ),
-            ReplicaOutput::CheckBlobs(blob_ids) if !self.is_index_reachable => {
-                let input = ReplicaInput::BlobsChecked { blob_ids, dead_blob_ids: Vec::new() };
+            ReplicaOutput::ReadChunks(ChunkRead { id, segment_id, chunks, chunks_to_verify }) => {
+                let hash = Hash([peer.foreign.contains(&segment_id).into(); 32]);
+                ReplicaInput::ChunksRead(ChunkReadResult {
+                    id,
+                    hashes: segment_id.list_chunks(chunks).map(|id| (id, hash)).collect(),
+                    intact: if peer.corrupt.contains(&segment_id) { 0 } else { chunks_to_verify },
+                })
+            }
+            ReplicaOutput::CheckIndex(check) if !self.is_index_reachable => {
+                let input = ReplicaInput::IndexChecked(check, IndexAnswer::default());
                 return self.schedule(seconds(30), index, Event::Input(input));
             }
-            ReplicaOutput::CheckBlobs(blob_ids) => {
-                self.checked_blob_count += blob_ids.len();
-                self.pull_check_count += usize::from(self.peers[index].disk.is_empty());
-                let dead_blob_ids =
-                    blob_ids.iter().copied().filter(|id| self.dead_blob_ids.contains(id)).collect();
-                ReplicaInput::BlobsChecked { blob_ids, dead_blob_ids }
+            ReplicaOutput::CheckIndex(check) => {
+                if let IndexCheck::Statuses(segment_ids) = &check {
+                    self.checked_blob_count += segment_ids.len();
+                    self.pull_check_count += usize::from(peer.disk.is_empty());
+                }
+                let get_record = |id: &SegmentId| match self.dead_blob_ids.contains(&id.blob_id) {
+                    true => (BlobStatus::Dead, Vec::new()),
+                    false => (BlobStatus::Live, vec![Hash([0; 32]); 64]),
+                };
+                let segments = check.segment_ids().iter().map(get_record).collect();
+                ReplicaInput::IndexChecked(
+                    check,
+                    IndexAnswer { epochs: peer.epochs.clone(), segments },
+                )
             }
             ReplicaOutput::LookUpSwarm(key) => {
                 let mut views =

@@ -24,6 +24,7 @@ fn propose_drop(
     let message = ReplicaMessage {
         incarnation: Incarnation(0),
         body: ReplicaBody::ProposeDrop(segment_id, plan),
+        epochs: Vec::new(),
     };
     cluster.deliver(holder, ReplicaInput::Message(heronfs_proto::PeerId(0), message));
 }

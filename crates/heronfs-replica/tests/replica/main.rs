@@ -2,6 +2,7 @@
 
 mod batches;
 mod cluster;
+mod content;
 mod drops;
 mod eviction;
 mod fill;

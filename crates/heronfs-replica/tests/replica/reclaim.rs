@@ -1,22 +1,127 @@
 //! Deletion of dead blobs.
 
-use heronfs_proto::VolumeId;
+use heronfs_proto::{Epochs, SegmentId, VolumeId};
+use heronfs_replica::ReplicaInput;
 
 use crate::cluster::*;
+
+/// Makes the blob dead once the holders' sweeps have different times, and waits for the first.
+fn wait_for_first_deletion(cluster: &mut Cluster, segment_id: SegmentId) {
+    cluster.advance_time(seconds(100));
+    cluster.dead_blob_ids.insert(segment_id.blob_id);
+    let copy_count = cluster.list_holders(segment_id).len();
+    while cluster.list_holders(segment_id).len() == copy_count {
+        cluster.advance_time(std::time::Duration::from_millis(1));
+    }
+}
 
 #[test]
 fn dead_blob_is_deleted_everywhere_without_a_repair() {
     let (mut cluster, segment_id, _) = start_with_segment(1, 30, 6);
-    cluster.advance_time(seconds(5));
-    cluster.dead_blob_ids.insert(segment_id.blob_id);
-    while cluster.list_holders(segment_id).len() == 6 {
-        cluster.advance_time(std::time::Duration::from_millis(1));
-    }
-    // One holder has the statement. The others must not need the index.
+    wait_for_first_deletion(&mut cluster, segment_id);
+    // The other holders do not wait for their sweeps.
+    cluster.advance_time(seconds(2));
+    cluster.assert_copy_count(segment_id, 0);
+    cluster.advance_time(seconds(120));
+    assert_eq!(cluster.pull_count, 0);
+    let mut controls = cluster.peers.iter().map(|peer| &peer.process.as_ref().unwrap().0);
+    assert!(controls.all(|control| control.count_known_segments() == 0));
+}
+
+#[test]
+fn dead_flag_deletes_no_copy_without_the_index() {
+    let (mut cluster, segment_id, _) = start_with_segment(1, 30, 6);
+    wait_for_first_deletion(&mut cluster, segment_id);
     cluster.is_index_reachable = false;
+    cluster.advance_time(seconds(300));
+    cluster.assert_copy_count(segment_id, 5);
+}
+
+#[test]
+fn false_dead_flag_deletes_no_copy_and_only_delays_repair() {
+    let (mut cluster, segment_id, _) = start_with_segment(1, 30, 3);
+    wait_for_first_deletion(&mut cluster, segment_id);
+    cluster.dead_blob_ids.clear();
+    cluster.advance_time(seconds(60));
+    cluster.assert_copy_count(segment_id, 3);
+    assert_eq!(cluster.get_count_bounds(), (2, 3));
+}
+
+#[test]
+fn hints_about_many_blobs_share_requests() {
+    let mut cluster = Cluster::new(6, 30);
+    let segment_ids = Vec::from_iter((0..600).map(create_segment_id));
+    segment_ids.iter().for_each(|&id| drop(cluster.insert_segment(id, 6)));
+    cluster.start_all();
+    cluster.dead_blob_ids.extend(segment_ids.iter().map(|id| id.blob_id));
+    cluster.advance_time(seconds(20));
+    segment_ids.iter().for_each(|&id| cluster.assert_copy_count(id, 0));
+    let request_count: usize = cluster.peers.iter().map(|it| it.checked_volume_ids.len()).sum();
+    assert!(request_count <= 4 * 30, "{request_count} requests for 3,600 copies");
+    assert_eq!(cluster.pull_count, 0);
+}
+
+fn build_epochs(current: u64, superseded: &[u64]) -> Option<Epochs> {
+    Some(Epochs { volume_id: VolumeId(1), current, superseded: superseded.to_vec() })
+}
+
+#[test]
+fn answer_of_a_superseded_epoch_deletes_nothing_even_after_a_restart() {
+    let (mut cluster, segment_id, _) = start_with_segment(7, 30, 6);
+    cluster.peers.iter_mut().for_each(|peer| peer.epochs = build_epochs(8, &[0, 7]));
+    cluster.advance_time(seconds(30));
+    cluster.stop_peers(0..30);
+    cluster.start_all();
+    cluster.dead_blob_ids.insert(segment_id.blob_id);
+    for (epochs, copy_count) in
+        [(None, 6), (build_epochs(7, &[0]), 6), (build_epochs(9, &[0, 7, 8]), 0)]
+    {
+        cluster.peers.iter_mut().for_each(|peer| peer.epochs = epochs.clone());
+        cluster.advance_time(seconds(300));
+        cluster.assert_copy_count(segment_id, copy_count);
+    }
+}
+
+#[test]
+fn forced_epoch_reaches_distant_holders_before_their_sweeps() {
+    let (mut cluster, segment_id, _) = start_with_segment(8, 120, 6);
+    cluster.advance_time(seconds(1));
+    cluster.peers.iter_mut().for_each(|peer| peer.epochs = build_epochs(7, &[0]));
+    let leader = *cluster.list_by_distance(segment_id.ring_key()).last().unwrap();
+    cluster.deliver(leader, ReplicaInput::CheckEpoch(VolumeId(1).ring_key()));
+    cluster.advance_time(seconds(2));
+    assert!(cluster.peers.iter().all(|peer| peer.checked_volume_ids.len() == 1));
+    cluster.peers.iter_mut().for_each(|peer| peer.epochs = None);
+    cluster.dead_blob_ids.insert(segment_id.blob_id);
+    cluster.advance_time(seconds(300));
+    cluster.assert_copy_count(segment_id, 6);
+}
+
+#[test]
+fn holder_that_reaches_only_the_old_index_waits_while_a_neighbor_announces_an_epoch() {
+    let (mut cluster, segment_id, holders) = start_with_segment(9, 12, 6);
+    let informed = (0..12).find(|index| !holders.contains(index)).unwrap();
+    cluster.peers[informed].epochs = build_epochs(7, &[0]);
+    cluster.deliver(informed, ReplicaInput::CheckEpoch(VolumeId(1).ring_key()));
+    cluster.dead_blob_ids.insert(segment_id.blob_id);
+    cluster.advance_time(seconds(600));
+    cluster.assert_copy_count(segment_id, 6);
+    // An epoch that the index never reports is not stored.
+    cluster.stop_peers([informed]);
+    cluster.advance_time(seconds(200));
+    cluster.assert_copy_count(segment_id, 0);
+}
+
+#[test]
+fn deleted_volume_is_reclaimed_after_a_forced_recovery() {
+    let (mut cluster, segment_id, _) = start_with_segment(10, 12, 6);
+    cluster.peers.iter_mut().for_each(|peer| peer.epochs = build_epochs(7, &[0]));
+    cluster.advance_time(seconds(30));
+    cluster.is_index_reachable = false;
+    (0..12).for_each(|index| cluster.deliver(index, ReplicaInput::VolumeDeleted(VolumeId(1))));
     cluster.advance_time(seconds(120));
     cluster.assert_copy_count(segment_id, 0);
-    assert_eq!(cluster.pull_count, 0);
+    assert!(cluster.peers.iter().all(|peer| peer.metadata.is_empty()));
 }
 
 #[test]

@@ -11,6 +11,7 @@ use heronfs_proto::path::RemotePath;
 use heronfs_routing::Lookup;
 
 use super::{ClientIo, FileVersion};
+use crate::content::derive_hash;
 
 impl ClientIo {
     /// Writes at `destination` the file at `source` with new chunks at the `changed` indexes, which
@@ -75,6 +76,8 @@ impl ClientIo {
     async fn confirm_reused_chunks(&self, splice: &mut Splice) -> Result<()> {
         let timeout = self.timeout.min(Splice::CONFIRMATION_TIMEOUT);
         for (&segment_id, copies) in &mut splice.copies {
+            let chunk_ids = segment_id.list_chunks(copies.chunks);
+            copies.hashes = chunk_ids.map(|chunk_id| (chunk_id, derive_hash(chunk_id))).collect();
             let subject = Subject::Holders(segment_id);
             let lookup = Lookup::new(self.now(), &self.router, subject, timeout);
             if let Answer::Holders(holders) = self.run_procedure(lookup).await? {

@@ -196,7 +196,7 @@ impl Simulation {
                 self.unlink_chunks(host_id, segment_id, chunks)
             }
             LocalEvent::Verify(verification) => self.continue_verification(host_id, verification),
-            LocalEvent::VerifyChunk(chunk_id) => _ = self.read_chunk(host_id, chunk_id),
+            LocalEvent::VerifyChunk(chunk_id) => self.verify_reported_chunk(host_id, chunk_id),
             LocalEvent::TransferEnded(transfer, outcome) => {
                 self.finish_transfer(*transfer, outcome)
             }
@@ -248,9 +248,7 @@ impl Simulation {
                 PeerOutput::Delete(segment_id, chunks) => {
                     self.begin_deletion(host_id, segment_id, chunks)
                 }
-                PeerOutput::Verify(verify_id, segment_id, chunks) => {
-                    self.begin_verification(host_id, verify_id, segment_id, chunks)
-                }
+                PeerOutput::ReadChunks(read) => self.begin_verification(host_id, read),
                 PeerOutput::CheckCopies(token, copies) => {
                     self.schedule_disk_event(host_id, LocalEvent::CheckCopies(token, copies));
                 }

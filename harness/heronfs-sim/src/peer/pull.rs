@@ -106,7 +106,9 @@ impl Simulation {
             && outcome == TransferOutcome::Complete
         {
             self.get_process(destination).pulls.remove(&chunk_id);
-            let event = LocalEvent::Write(chunk_id, WriteOrigin::Pull);
+            let stored = self.hosts[source.0].disk.get_segment(chunk_id.segment_id());
+            let is_foreign = stored.foreign & chunk_id.bit() != 0;
+            let event = LocalEvent::Write(chunk_id, WriteOrigin::Pull { is_foreign });
             return self.submit_chunk_job(
                 destination,
                 DiskClass::Replication(priority.class),

@@ -4,14 +4,15 @@
 use std::time::Duration;
 
 use heronfs_exchange::{DiskClass, DiskJob};
-use heronfs_peer::{PeerInput, RequestToken};
+use heronfs_peer::{CheckedCopies, PeerInput, RequestToken};
 use heronfs_proto::admin::ScrubProgress;
 use heronfs_proto::transfer::TrafficClass;
-use heronfs_proto::{ChunkBitmap, ChunkId, SegmentId};
-use heronfs_replica::VerifyId;
+use heronfs_proto::{ChunkBitmap, ChunkId, SegmentHashes, SegmentId};
+use heronfs_replica::{ChunkRead, ChunkReadResult};
 
 use crate::calls::{CallReply, CallToken};
 use crate::campus::PRELOADED_EPOCH;
+use crate::content::derive_hash;
 use crate::event::LocalEvent;
 use crate::{HostId, RetirementStart, Simulation};
 
@@ -21,9 +22,7 @@ const VERIFY_TIME_LIMIT: Duration = Duration::from_secs(6);
 /// The re-hash of a witness, which reads one chunk at a time.
 #[derive(Debug)]
 pub(crate) struct Verification {
-    verify_id: VerifyId,
-    segment_id: SegmentId,
-    chunks: ChunkBitmap,
+    read: ChunkRead,
     read_chunks: ChunkBitmap,
     deadline: Duration,
 }
@@ -31,7 +30,10 @@ pub(crate) struct Verification {
 /// The reason for which a chunk is written.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum WriteOrigin {
-    Pull,
+    /// A pull, whose source may have had other content.
+    Pull {
+        is_foreign: bool,
+    },
     Upload(CallToken),
 }
 
@@ -79,12 +81,23 @@ impl Simulation {
 
     pub(super) fn write_chunk(&mut self, host_id: HostId, chunk_id: ChunkId, origin: WriteOrigin) {
         let state = self.measure_host(host_id);
+        let is_foreign = matches!(origin, WriteOrigin::Pull { is_foreign: true });
+        let stored = self.hosts[host_id.0].disk.get_segment(chunk_id.segment_id());
+        // The store refuses other content under the ID of a chunk that it has.
+        let other_content = if is_foreign { stored.held & !stored.foreign } else { stored.foreign };
         let is_stored = !self.hosts[host_id.0].disk.is_read_only
+            && other_content & chunk_id.bit() == 0
             && state.used_bytes + self.config.parameters.chunk_size.bytes() <= state.capacity_bytes;
         if is_stored {
             self.insert_chunks(host_id, chunk_id.segment_id(), chunk_id.bit());
+            if is_foreign {
+                self.hosts[host_id.0].disk.update_segment(chunk_id.segment_id(), |segment| {
+                    segment.corrupt |= chunk_id.bit();
+                    segment.foreign |= chunk_id.bit();
+                });
+            }
             self.get_process(host_id).missing_chunks.remove(&chunk_id);
-            let is_pull = matches!(origin, WriteOrigin::Pull);
+            let is_pull = matches!(origin, WriteOrigin::Pull { .. });
             self.counters.pulled_chunk_count += u64::from(is_pull);
             self.counters.pulled_preloaded_chunk_count +=
                 u64::from(is_pull && chunk_id.blob_id.epoch == PRELOADED_EPOCH);
@@ -102,7 +115,7 @@ impl Simulation {
         tracing::debug!(%chunk_id, ?origin, is_stored, "write");
         let length = is_stored.then_some(self.config.parameters.chunk_size.bytes() as u32);
         match origin {
-            WriteOrigin::Pull => {
+            WriteOrigin::Pull { .. } => {
                 self.handle_peer_input(host_id, PeerInput::PullFinished(chunk_id, length))
             }
             WriteOrigin::Upload(token) => {
@@ -118,14 +131,15 @@ impl Simulation {
         self.report_host_state(host_id);
     }
 
-    /// Returns whether the host has an intact copy. Reports a corrupt or missing one to its peer.
+    /// Returns whether the host has a copy that matches its trailer. Reports any other to its peer.
     pub(crate) fn read_chunk(&mut self, host_id: HostId, chunk_id: ChunkId) -> bool {
         let segment = self.hosts[host_id.0].disk.get_segment(chunk_id.segment_id());
         self.report_if_missing(host_id, chunk_id);
-        if segment.corrupt & chunk_id.bit() != 0 {
+        let corrupt = segment.corrupt & !segment.foreign;
+        if corrupt & chunk_id.bit() != 0 {
             self.queue_peer_input(host_id, PeerInput::ChunkLost(chunk_id));
         }
-        segment.held & !segment.corrupt & chunk_id.bit() != 0
+        segment.held & !corrupt & chunk_id.bit() != 0
     }
 
     fn report_if_missing(&mut self, host_id: HostId, chunk_id: ChunkId) {
@@ -135,18 +149,42 @@ impl Simulation {
         }
     }
 
+    /// Handles a reader's report of a block that does not match the index's hash.
+    pub(super) fn verify_reported_chunk(&mut self, host_id: HostId, chunk_id: ChunkId) {
+        if self.read_chunk(host_id, chunk_id) {
+            self.queue_peer_input(host_id, PeerInput::CompareSegment(chunk_id.segment_id()));
+        }
+    }
+
+    /// Returns the hashes in the trailers of `chunks`, and reports the missing files.
+    fn read_hashes(
+        &mut self,
+        host_id: HostId,
+        segment_id: SegmentId,
+        chunks: ChunkBitmap,
+    ) -> SegmentHashes {
+        let stored = self.hosts[host_id.0].disk.get_segment(segment_id);
+        for chunk_id in segment_id.list_chunks(chunks & !stored.held) {
+            self.report_if_missing(host_id, chunk_id);
+        }
+        let read_hash = |chunk_id: ChunkId| {
+            let mut hash = derive_hash(chunk_id);
+            hash.0[31] ^= u8::from(stored.foreign & chunk_id.bit() != 0);
+            (chunk_id, hash)
+        };
+        segment_id.list_chunks(chunks & stored.held).map(read_hash).collect()
+    }
+
     pub(super) fn check_copies(
         &mut self,
         host_id: HostId,
         token: RequestToken,
-        mut copies: Vec<(SegmentId, ChunkBitmap)>,
+        mut copies: Vec<CheckedCopies>,
     ) {
-        for (segment_id, chunks) in &mut copies {
-            let held = self.hosts[host_id.0].disk.get_segment(*segment_id).held;
-            for chunk_id in segment_id.list_chunks(*chunks & !held) {
-                self.report_if_missing(host_id, chunk_id);
-            }
-            *chunks &= held;
+        for segment in &mut copies {
+            segment.hashes = self.read_hashes(host_id, segment.segment_id, segment.chunks);
+            segment.chunks = segment.hashes.get_chunks();
+            segment.hashes.retain_chunks(segment.get_compared_chunks());
         }
         self.handle_peer_input(host_id, PeerInput::CopiesChecked(token, copies));
     }
@@ -168,25 +206,23 @@ impl Simulation {
         for chunk_id in corrupt_ids {
             self.read_chunk(host_id, chunk_id);
         }
+        for segment_id in Vec::from_iter(self.list_stored_segments(host_id).map(|(id, _)| id)) {
+            self.queue_peer_input(host_id, PeerInput::CompareSegment(segment_id));
+        }
         let progress = ScrubProgress { is_finished: true, ..ScrubProgress::default() };
         self.queue_peer_input(host_id, PeerInput::ScrubProgress(progress));
     }
 
-    pub(super) fn begin_verification(
-        &mut self,
-        host_id: HostId,
-        verify_id: VerifyId,
-        segment_id: SegmentId,
-        chunks: ChunkBitmap,
-    ) {
-        let deadline = self.now + VERIFY_TIME_LIMIT;
-        let verification = Verification { verify_id, segment_id, chunks, read_chunks: 0, deadline };
-        self.continue_verification(host_id, Box::new(verification));
+    /// The trailers are read without time of the device.
+    pub(super) fn begin_verification(&mut self, host_id: HostId, read: ChunkRead) {
+        let state = Verification { read, read_chunks: 0, deadline: self.now + VERIFY_TIME_LIMIT };
+        self.continue_verification(host_id, Box::new(state));
     }
 
     pub(super) fn continue_verification(&mut self, host_id: HostId, mut state: Box<Verification>) {
-        let Verification { verify_id, segment_id, chunks, read_chunks, deadline } = *state;
-        let next_id = segment_id.list_chunks(chunks & !read_chunks).next();
+        let Verification { read, read_chunks, deadline } = *state;
+        let ChunkRead { id, segment_id, chunks, chunks_to_verify } = read;
+        let next_id = segment_id.list_chunks(chunks_to_verify & !read_chunks).next();
         if let Some(chunk_id) = next_id.filter(|_| self.now < deadline) {
             state.read_chunks |= chunk_id.bit();
             let class = DiskClass::Replication(TrafficClass::Repair);
@@ -196,10 +232,9 @@ impl Simulation {
             .list_chunks(read_chunks)
             .filter(|&chunk_id| self.read_chunk(host_id, chunk_id));
         let intact = intact_ids.fold(0, |bitmap, chunk_id| bitmap | chunk_id.bit());
-        self.schedule_disk_event(
-            host_id,
-            LocalEvent::Input(Box::new(PeerInput::VerifyFinished(verify_id, intact))),
-        );
+        let hashes = self.read_hashes(host_id, segment_id, chunks);
+        let input = PeerInput::ChunksRead(ChunkReadResult { id, hashes, intact });
+        self.schedule_disk_event(host_id, LocalEvent::Input(Box::new(input)));
     }
 
     pub(super) fn begin_deletion(
@@ -210,7 +245,7 @@ impl Simulation {
     ) {
         tracing::debug!(?segment_id, chunks, "delete");
         self.check_deletion(host_id, segment_id, chunks);
-        let is_dead = self.dead_blobs.contains_key(&segment_id.blob_id);
+        let is_dead = self.may_reclaim(host_id, segment_id.blob_id);
         self.hosts[host_id.0].disk.mark_deleting(self.now, segment_id, chunks, is_dead);
         self.schedule_disk_event(host_id, LocalEvent::Unlink(segment_id, chunks));
     }

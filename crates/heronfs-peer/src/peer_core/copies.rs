@@ -1,0 +1,63 @@
+//! The confirmation of local copies to a client.
+
+use heronfs_proto::control::{MAX_CONFIRMED_SEGMENTS, Response};
+use heronfs_proto::{BootTime, ChunkBitmap, SegmentDigest, SegmentId};
+use heronfs_replica::ReplicaInput;
+
+use super::{CheckedCopies, PeerCore, PeerOutput, RequestToken};
+
+impl PeerCore {
+    fn get_counted_chunks(&self, segment_id: SegmentId) -> ChunkBitmap {
+        let is_counted = self.view().local().has_counted_copies();
+        if is_counted { self.replica.get_held_chunks(segment_id) } else { 0 }
+    }
+
+    /// Has the driver compare the counted chunks of `segments` with the disk, because files can
+    /// vanish. Either all segments have the caller's digest, or none has.
+    pub(super) fn check_copies(
+        &mut self,
+        now: BootTime,
+        token: RequestToken,
+        segments: impl ExactSizeIterator<Item = (SegmentId, Option<SegmentDigest>)>,
+    ) {
+        if segments.len() > MAX_CONFIRMED_SEGMENTS {
+            let count = segments.len();
+            let cause = format!(
+                "the request names {count} segments, the limit is {MAX_CONFIRMED_SEGMENTS}"
+            );
+            return self.outputs.push_back(PeerOutput::Reply(token, Response::Failed(cause)));
+        }
+        let copies = Vec::from_iter(segments.map(|(segment_id, expected)| {
+            let chunks = self.get_counted_chunks(segment_id);
+            CheckedCopies { segment_id, chunks, expected, hashes: Default::default() }
+        }));
+        if copies.iter().all(|it| it.chunks == 0) {
+            return self.confirm_copies(now, token, copies);
+        }
+        self.outputs.push_back(PeerOutput::CheckCopies(token, copies));
+    }
+
+    /// Answers the request `token` with those chunks of `copies` that still count. If the caller
+    /// expects other content, the index decides which is right.
+    pub(super) fn confirm_copies(
+        &mut self,
+        now: BootTime,
+        token: RequestToken,
+        copies: Vec<CheckedCopies>,
+    ) {
+        let (mut bitmaps, mut digests) = (Vec::new(), Vec::new());
+        for CheckedCopies { segment_id, chunks, expected, hashes } in copies {
+            bitmaps.push(chunks & self.get_counted_chunks(segment_id));
+            let Some(expected) = expected else { continue };
+            digests.push(hashes.compute_digest(expected.chunks));
+            if hashes.compare_digest(expected) == Some(false) {
+                self.notify_replica(now, ReplicaInput::CompareSegment(segment_id));
+            }
+        }
+        let response = match digests.is_empty() {
+            true => Response::Copies(bitmaps),
+            false => Response::ComparedCopies(bitmaps.into_iter().zip(digests).collect()),
+        };
+        self.outputs.push_back(PeerOutput::Reply(token, response));
+    }
+}

@@ -1,0 +1,152 @@
+//! The forced recoveries that the local peer knows of, and whose answers they supersede.
+//!
+//! The discarded side of a forced recovery can answer until its leader meets the other side. So each
+//! peer stores the epochs in the index's answers, and announces them to its neighbors. An announcement
+//! is a hint: the receiver asks the index, and accepts no answer without that epoch meanwhile.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use heronfs_proto::replica::MAX_ANNOUNCED_EPOCHS;
+use heronfs_proto::{BlobId, BootTime, Epochs, SegmentId, VolumeId};
+
+use crate::ReplicaControl;
+use crate::backoff::Backoff;
+use crate::stored_metadata::Marker;
+
+/// A new epoch is announced after this long, which spreads the requests that announcements cause.
+const ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(250);
+/// An announcement counts for this long. It is repeated with each digest, every 60 s.
+const ANNOUNCEMENT_LIFETIME: Duration = Duration::from_secs(150);
+/// Further unconfirmed epochs are ignored.
+const MAX_UNCONFIRMED_COUNT: usize = 4 * MAX_ANNOUNCED_EPOCHS;
+
+type VolumeEpoch = (VolumeId, u64);
+
+#[derive(Debug, Default)]
+pub(crate) struct KnownEpochs {
+    /// A volume has several only after conflicting recoveries, and none before its first.
+    current: BTreeSet<VolumeEpoch>,
+    superseded: BTreeSet<VolumeEpoch>,
+    /// The announced epochs that no index has reported, each with its expiry and its next request.
+    unconfirmed: BTreeMap<VolumeEpoch, (BootTime, Backoff)>,
+    /// The volumes that the root group has reported as deleted since the start.
+    deleted_volume_ids: BTreeSet<VolumeId>,
+}
+
+fn get_range(volume_id: VolumeId) -> RangeInclusive<VolumeEpoch> {
+    (volume_id, 0)..=(volume_id, u64::MAX)
+}
+
+impl KnownEpochs {
+    /// Returns whether the epoch is new in that role.
+    pub fn insert_epoch(&mut self, key: VolumeEpoch, is_superseded: bool) -> bool {
+        self.unconfirmed.remove(&key);
+        match is_superseded {
+            true => self.superseded.insert(key),
+            false => !self.superseded.contains(&key) && self.current.insert(key),
+        }
+    }
+
+    pub fn list_current(&self) -> Vec<VolumeEpoch> {
+        self.current.iter().take(MAX_ANNOUNCED_EPOCHS).copied().collect()
+    }
+
+    pub fn is_deleted(&self, volume_id: VolumeId) -> bool {
+        self.deleted_volume_ids.contains(&volume_id)
+    }
+
+    /// Returns whether a peer that announces `epochs` knows only superseded ones of `volume_id`.
+    pub fn is_superseded(&self, volume_id: VolumeId, epochs: &[VolumeEpoch]) -> bool {
+        let keys = epochs.iter().copied().filter(|(id, _)| *id == volume_id);
+        keys.chain([(volume_id, 0)]).all(|key| self.superseded.contains(&key))
+    }
+}
+
+impl ReplicaControl {
+    /// Stores the `epochs` of an answer about `volume_id`, which has none before a forced recovery.
+    /// Returns whether the answer may delete data.
+    pub fn accept_answer(
+        &mut self,
+        now: BootTime,
+        volume_id: VolumeId,
+        epochs: Option<&Epochs>,
+    ) -> bool {
+        if let Some(epochs) = epochs {
+            self.store_epochs(now, epochs);
+            self.update_next_timeout(now);
+        }
+        let epoch = epochs.filter(|it| it.volume_id == volume_id).map_or(0, |it| it.current);
+        let mut unconfirmed = self.epochs.unconfirmed.range(get_range(volume_id));
+        !self.epochs.superseded.contains(&(volume_id, epoch))
+            && unconfirmed.all(|(_, (expiry, _))| *expiry <= now)
+    }
+
+    fn store_epochs(&mut self, now: BootTime, epochs: &Epochs) {
+        let volume_id = epochs.volume_id;
+        let superseded = epochs.superseded.iter().map(|&epoch| (epoch, true));
+        for (epoch, is_superseded) in superseded.chain([(epochs.current, false)]) {
+            if self.epochs.insert_epoch((volume_id, epoch), is_superseded) {
+                self.persist_epoch((volume_id, epoch), is_superseded, true);
+                if is_superseded && self.epochs.current.remove(&(volume_id, epoch)) {
+                    self.persist_epoch((volume_id, epoch), false, false);
+                }
+                self.outbox.epochs = self.epochs.list_current();
+                self.publisher.schedule_digests(now + ANNOUNCEMENT_DELAY);
+            }
+        }
+    }
+
+    fn persist_epoch(&mut self, key: VolumeEpoch, is_superseded: bool, is_present: bool) {
+        let marker = Marker::Epoch { volume_id: key.0, epoch: key.1, is_superseded };
+        self.outbox.push(marker.build_output(is_present));
+    }
+
+    /// Asks the index about each of a neighbor's `epochs` that is new.
+    pub(crate) fn handle_announcement(&mut self, now: BootTime, epochs: &[VolumeEpoch]) {
+        for &key @ (volume_id, _) in epochs {
+            let known = &mut self.epochs;
+            if known.current.contains(&key)
+                || known.superseded.contains(&key)
+                || known.is_deleted(volume_id)
+            {
+                continue;
+            }
+            known.unconfirmed.retain(|_, (expiry, _)| now < *expiry);
+            if known.unconfirmed.len() >= MAX_UNCONFIRMED_COUNT
+                && !known.unconfirmed.contains_key(&key)
+            {
+                continue;
+            }
+            let (expiry, backoff) = known.unconfirmed.entry(key).or_default();
+            *expiry = now + ANNOUNCEMENT_LIFETIME;
+            if backoff.failure_count == 0 {
+                self.checks.request_urgent_status(build_probe_id(volume_id));
+            } else if backoff.retry_time <= now {
+                self.checks.request_status(build_probe_id(volume_id));
+            } else {
+                continue;
+            }
+            backoff.record_failure(now, &mut self.rng);
+        }
+    }
+
+    /// Makes every blob of a deleted volume dead at its next check, and discards its epochs.
+    pub(crate) fn handle_volume_deletion(&mut self, volume_id: VolumeId) {
+        self.epochs.deleted_volume_ids.insert(volume_id);
+        for is_superseded in [false, true] {
+            let known = &mut self.epochs;
+            let keys = if is_superseded { &mut known.superseded } else { &mut known.current };
+            for key in Vec::from_iter(keys.extract_if(get_range(volume_id), |_| true)) {
+                self.persist_epoch(key, is_superseded, false);
+            }
+        }
+        self.outbox.epochs = self.epochs.list_current();
+    }
+}
+
+/// Returns a segment whose status is requested only for the epochs in the answer.
+pub(crate) fn build_probe_id(volume_id: VolumeId) -> SegmentId {
+    SegmentId { blob_id: BlobId { volume_id, epoch: 0, sequence: u64::MAX }, index: 0 }
+}
