@@ -21,20 +21,7 @@ use crate::truncation;
 
 /// Returns the entry of a new file that has no version yet.
 pub(crate) fn build_placeholder(mode: u32) -> Entry {
-    let now = UnixTime::now();
-    Entry {
-        version: VersionId(0),
-        kind: EntryKind::File,
-        size: 0,
-        mode,
-        modified: now,
-        created: now,
-        blobs: Vec::new(),
-        blake3: None,
-        etag: None,
-        metadata: Default::default(),
-        history: Default::default(),
-    }
+    Entry { mode, ..Entry::new(VersionId(0), EntryKind::File, UnixTime::now()) }
 }
 
 fn is_writing(flags: OFlags) -> bool {
