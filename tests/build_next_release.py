@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Build an imitation of the next release for the rolling upgrade test, and print its path.
 
-It is a copy of the source with one more field, request, log command and feature level. It shares
-the target directory, so only the workspace's own crates are compiled.
+It is a copy of the source with one more message field, stored field, request, log command and
+feature level. It shares the target directory, so only the workspace's own crates are compiled.
 """
 
 import os
@@ -43,6 +43,14 @@ EDITS = [
     # A field in every ring message.
     append_item("struct PeerInfo", "#[serde(default)] pub rack: String"),
     Edit("crates/heronfs-proto/src/ring.rs", r"revision: 0,", r'\g<0> rack: "rack 7".into(),'),
+    # A field of the next level in the header of each index state, which every command stores.
+    Edit(
+        "crates/heronfs-namespace/src/records.rs",
+        r"(?ms)^(pub\(crate\) struct Header \{.*?)^\}",
+        r"""\1#[serde(default, with = "Since::<{ heronfs_proto::FeatureLevel::MAX.0 }>")]
+            pub owner: Option<String>,\n}""",
+    ),
+    Edit("crates/heronfs-namespace/src/records.rs", r"outcome_bytes: 0,", r"\g<0> owner: None,"),
     # A request, which `heronfs scrub` uses.
     append_item("enum Request", "StartNextScrub"),
     Edit("crates/heronfs-client/src", r"Request::StartScrub\b", "Request::StartNextScrub"),
