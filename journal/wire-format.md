@@ -15,7 +15,8 @@ One consequence showed up in fuzzing: a compact encoding of a large Rust type am
 ## Messages that can grow
 
 The wire version changed three times in a few days, and each change needed all 4,000 machines at once, of which 800 are off. So messages
-moved to an encoding that tolerates new fields. Stored values stay postcard, because encoded lengths are part of the replicated state.
+moved to an encoding that tolerates new fields. Stored values stayed postcard, because encoded lengths are part of the replicated state;
+[stored-encoding.md](stored-encoding.md) lifts that.
 
 Each cell is bytes / ns to encode / ns to decode. Measured with a throwaway release build, the best of 15 batches, on a machine whose
 cores were all busy, so only the ratios carry over. Hashes are byte strings here; see below.

@@ -18,7 +18,9 @@ impl ReplayRules {
     /// Records no [`heronfs_proto::index::NodeHistory`], no cause of a retirement and no removed
     /// directory.
     pub const FORMAT_2: Self = Self(0);
-    /// The index clock follows the wall time, and a reservation discards versions for the quota.
+    /// The index clock follows the wall time, by up to 2 minutes for each command. Reservations and
+    /// parts discard versions for the quota at once, a rename trusts the recorded subtree bound, and
+    /// only the time orders retired versions.
     pub const LEVEL_1: Self = Self(1);
     /// Only a commit discards versions for the quota, and a rename measures the paths that exist.
     pub const LEVEL_2: Self = Self(2);

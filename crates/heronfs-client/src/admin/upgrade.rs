@@ -85,17 +85,15 @@ impl Client {
         self.raise_feature_level(&status, level).await.map(|()| level)
     }
 
-    /// Finalizes this release's level in a cluster without volumes, which has nothing to downgrade
-    /// for, unless a peer of an earlier release answers.
+    /// Finalizes the highest level that each live peer supports in a cluster without volumes, which
+    /// has nothing to downgrade for.
     pub(super) async fn finalize_new_cluster(&self) -> Result<()> {
         if self.list_volumes().try_next().await?.is_some() {
             return Ok(());
         }
         let status = self.get_upgrade_status().await?;
-        if status.peers.iter().any(|peer| peer.levels.supported < FeatureLevel::MAX) {
-            return Ok(());
-        }
-        self.raise_feature_level(&status, FeatureLevel::MAX).await
+        let levels = status.peers.iter().map(|peer| peer.levels.supported);
+        self.raise_feature_level(&status, levels.fold(FeatureLevel::MAX, Ord::min)).await
     }
 
     async fn raise_feature_level(&self, status: &UpgradeStatus, level: FeatureLevel) -> Result<()> {

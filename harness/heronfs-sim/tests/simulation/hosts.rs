@@ -16,10 +16,7 @@ fn clone_does_not_count_as_a_third_copy() {
     for &host_id in &peers[2..] {
         cluster.update_settings(host_id, |settings| settings.capacity_bytes = 0);
     }
-    assert_eq!(
-        cluster.put("refused", 1).map_err(|error| error.kind()),
-        Err(ErrorKind::NoSpace)
-    );
+    assert_eq!(cluster.put("refused", 1).map_err(|error| error.kind()), Err(ErrorKind::NoSpace));
     assert_eq!(cluster.read("refused").unwrap(), None);
     assert_eq!(cluster.read("file").unwrap(), Some(file));
 }
