@@ -1,17 +1,21 @@
 //! Operations on paths: everything except reading and writing content.
 
+use std::time::Duration;
+
 use futures::stream::{self, Stream, TryStreamExt};
-use heronfs_proto::BootTime;
 use heronfs_proto::index::{
-    Attributes, Condition, DIRECTORY_LEASE_DURATION, Destination, Entry, IndexError, ListedEntry,
-    ListedVersion, MAX_PAGE_LENGTH, Mutation, Outcome, Page, Query, RemoveMode, Reply,
-    RetiredEntry, VersionId,
+    Attributes, CommandId, Condition, DIRECTORY_LEASE_DURATION, Destination, Entry, IndexError,
+    ListedEntry, ListedVersion, MAX_PAGE_LENGTH, Mutation, OpenFileCommit, Outcome, Page, Query,
+    RemoveMode, RenameRecord, Reply, RetiredEntry, UnixTime, VersionId,
 };
-use heronfs_proto::path::{RemotePath, VolumePath};
+use heronfs_proto::path::{Name, RemotePath, VolumePath};
+use heronfs_proto::{BootTime, FeatureLevel};
 
 use crate::error::expect_reply;
 use crate::sequence::list_file_chunks;
 use crate::{Client, Error, Result};
+
+const FEATURE_LEVEL_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// How an entry is created or replaced.
 #[derive(Clone, Debug)]
@@ -22,6 +26,8 @@ pub struct WriteOptions {
     pub create_parents: bool,
     /// The attributes of the new entry.
     pub attributes: Attributes,
+    /// The open file that [`Client::commit`] saves. It has no effect before feature level 3.
+    pub open_file: Option<OpenFileCommit>,
 }
 
 impl Default for WriteOptions {
@@ -30,6 +36,7 @@ impl Default for WriteOptions {
             condition: Condition::Always,
             create_parents: true,
             attributes: Attributes::default(),
+            open_file: None,
         }
     }
 }
@@ -37,8 +44,8 @@ impl Default for WriteOptions {
 impl WriteOptions {
     /// Returns the destination of a mutation that writes `path` with these options.
     pub fn build_destination(&self, path: &RemotePath) -> Destination {
-        let Self { condition, create_parents, .. } = *self;
-        Destination { path: path.path.clone(), condition, create_parents }
+        let Self { condition, create_parents, open_file, .. } = *self;
+        Destination { path: path.path.clone(), condition, create_parents, open_file }
     }
 }
 
@@ -123,6 +130,21 @@ impl Client {
                 expect_reply!(reply, Reply::RetiredEntries(page) => page)
             }
         })
+    }
+
+    /// Returns the retained renames in `volume` after `since`, in the order in which they were made.
+    /// The index records them from feature level 3.
+    pub async fn list_renames(&self, volume: &Name, since: UnixTime) -> Result<Vec<RenameRecord>> {
+        if !self.has_feature_level(FeatureLevel::LEVEL_3).await? {
+            return Ok(Vec::new());
+        }
+        let pages = flatten_pages(|start_after| async move {
+            let query = Query::ListRenames { since, start_after, limit: MAX_PAGE_LENGTH as u32 };
+            expect_reply!(self.query(volume, query).await?, Reply::Renames(page) => page)
+        });
+        let mut renames: Vec<_> = pages.try_collect().await?;
+        renames.sort_by_key(RenameRecord::get_order);
+        Ok(renames)
     }
 
     /// Creates a directory. With [`Condition::Always`], an existing directory is a success.
@@ -245,13 +267,16 @@ impl Client {
         let needs_version = mode == RemoveMode::Recursive && condition == Condition::Always;
         let deadline = BootTime::now() + self.timeout();
         let (mut removed_count, mut condition) = (0, condition);
+        let has_id = mode == RemoveMode::Recursive && self.can_record_intent().await;
+        let command_id = has_id.then(|| CommandId(rand::random()));
         loop {
             // The version of a directory identifies it, so every step removes from the same tree.
             let selects_tree = needs_version && removed_count == 0;
             if selects_tree {
                 condition = Condition::Version(self.stat(path).await?.version);
             }
-            let mutation = Mutation::Remove { path: path.path.clone(), condition, mode };
+            let mutation =
+                Mutation::Remove { path: path.path.clone(), condition, mode, command_id };
             let outcome = match self.mutate(&path.volume, mutation).await {
                 Err(Error::Index(IndexError::VersionMismatch { .. }))
                     if selects_tree && BootTime::now() < deadline =>
@@ -269,6 +294,13 @@ impl Client {
                 return Ok(removed_count);
             }
         }
+    }
+
+    /// Returns whether the index is known to store command IDs and implicit commits. A write is safe
+    /// without them, so it does not wait long for the root index.
+    pub(crate) async fn can_record_intent(&self) -> bool {
+        let client = self.with_timeout(self.timeout().min(FEATURE_LEVEL_TIMEOUT));
+        client.has_feature_level(FeatureLevel::LEVEL_3).await.unwrap_or(false)
     }
 
     async fn mutate_entry(&self, path: &RemotePath, mutation: Mutation) -> Result<Entry> {

@@ -413,7 +413,12 @@ async fn write_that_reuses_the_name_of_a_directory_outlasts_the_leases_on_it() {
         let destination = WriteOptions::default().build_destination(&moved_path);
         let mutation = match index % 2 {
             0 => Mutation::Rename { source, destination },
-            _ => Mutation::Remove { path: source, condition, mode: RemoveMode::EmptyDirectory },
+            _ => Mutation::Remove {
+                path: source,
+                condition,
+                mode: RemoveMode::EmptyDirectory,
+                command_id: None,
+            },
         };
         // Unlike `rename` and `remove`, this does not wait for the leases.
         let started_at = Instant::now();

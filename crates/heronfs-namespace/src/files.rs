@@ -11,6 +11,7 @@ use crate::ReplayRules;
 use crate::error::{Result, check_argument, check_limit};
 use crate::records::Node;
 use crate::state::WritableState;
+use crate::superseded::is_superseded_by;
 use crate::tree::Location;
 use crate::validation::validate_attributes;
 
@@ -34,7 +35,7 @@ impl WritableState<'_> {
         Entry { size, blobs, etag, ..self.allocate_entry(EntryKind::File) }
     }
 
-    /// Stores the new file or link `entry` at `destination`, and retains the one that it replaces.
+    /// Stores the new file or link `entry` at `destination`, and retires the one that it replaces.
     /// The caller has counted the references to its blobs.
     pub fn install_version(
         &mut self,
@@ -43,6 +44,9 @@ impl WritableState<'_> {
         attributes: &Attributes,
     ) -> Result<Entry> {
         let (location, existing) = self.prepare_destination(destination)?;
+        let implicit_commit = destination.open_file.filter(|commit| commit.is_implicit);
+        entry.implicit_writer = implicit_commit.map(|commit| commit.open_file_id.get_digest());
+        entry.superseded_since = None;
         match existing {
             Some(node) if node.entry.is_directory() => {
                 return Err(self.refuse(IndexError::IsADirectory, &location.path));
@@ -62,7 +66,12 @@ impl WritableState<'_> {
                         entry.modified = node.entry.modified;
                     }
                 }
-                self.delete_entry(&location, node, RetirementCause::Replacement)?;
+                if is_superseded_by(&node.entry, destination.open_file) {
+                    entry.superseded_since = Some(node.entry.get_first_commit_time());
+                    self.supersede_version(&location, node)?;
+                } else {
+                    self.delete_entry(&location, node, RetirementCause::Replacement)?;
+                }
             }
             None => self.touch_parent(&location)?,
         }
@@ -233,6 +242,7 @@ impl WritableState<'_> {
             self.check_removable(&location.path, &existing.entry, is_directory)?;
             self.delete_entry(&location, existing, RetirementCause::Replacement)?;
         }
+        self.record_rename(source, &location.path, &node.entry)?;
         self.unlink_node(&source_location, &node)?;
         self.record_change(&mut node.entry);
         if self.rules >= ReplayRules::LEVEL_2 {

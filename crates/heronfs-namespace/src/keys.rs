@@ -4,7 +4,7 @@ use std::marker::PhantomData;
 
 use heronfs_proto::index::{
     DeletedVolume, Entry, HoldId, IndexError, LockId, LockMode, LockSessionId, MultipartId, NodeId,
-    Reply, UnixTime, VersionId, VolumeRecord,
+    RenameRecord, Reply, UnixTime, VersionId, VolumeRecord,
 };
 use heronfs_proto::path::{Name, VolumePath};
 use heronfs_proto::{Access, BlobId, FeatureLevel, Hash, PeerId, VolumeId};
@@ -105,6 +105,28 @@ pub(crate) fn retention_queue() -> QueueKey<VersionId> {
 
 pub(crate) fn retention_item(retired: IndexTime, version: VersionId) -> QueueKey<VersionId> {
     retention_queue().with_number(retired.0).with_number(version.0)
+}
+
+pub(crate) fn superseded_queue() -> QueueKey<VersionId> {
+    from_tag(100)
+}
+
+pub(crate) fn superseded_item(superseded: IndexTime, version: VersionId) -> QueueKey<VersionId> {
+    superseded_queue().with_number(superseded.0).with_number(version.0)
+}
+
+/// The number of references to a blob from superseded versions.
+pub(crate) fn superseded_references(blob_id: BlobId) -> Key<u64> {
+    from_tag(101).with_blob(blob_id)
+}
+
+pub(crate) fn renames() -> QueueKey<RenameRecord> {
+    from_tag(102)
+}
+
+/// Sorts by the wall clock, by which clients select renames.
+pub(crate) fn rename(time: UnixTime, id: u64) -> QueueKey<RenameRecord> {
+    renames().with_number(time.0.abs_diff(i64::MIN)).with_number(id)
 }
 
 pub(crate) fn blob(blob_id: BlobId) -> Key<BlobRecord> {

@@ -27,7 +27,7 @@ impl From<StoredNodeStatus> for NodeStatus {
         let (retirement, sequence) = match status {
             StoredNodeStatus::Current => return Self::Current,
             StoredNodeStatus::Format2Retired { path, time } => {
-                (Retirement { path, time, cause: RetirementCause::Removal }, 0)
+                (Retirement::new(path, time, RetirementCause::Removal), 0)
             }
             StoredNodeStatus::Level1Retired(retirement) => (retirement, 0),
             StoredNodeStatus::Retired { retirement, sequence } => (retirement, sequence),

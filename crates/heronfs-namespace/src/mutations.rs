@@ -63,8 +63,8 @@ impl WritableState<'_> {
             Mutation::Copy { source, source_version, destination, attributes } => self
                 .copy_version(source, *source_version, destination, attributes)
                 .map(Outcome::Entry),
-            Mutation::Remove { path, condition, mode } => {
-                self.remove_entry(path, *condition, *mode)
+            Mutation::Remove { path, condition, mode, command_id } => {
+                self.remove_entry(path, *condition, *mode, *command_id)
             }
             Mutation::ReserveName { path, condition, reservation_id } => {
                 self.reserve_name(path, *condition, *reservation_id).and(DONE)

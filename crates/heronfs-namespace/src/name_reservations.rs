@@ -121,7 +121,8 @@ impl WritableState<'_> {
             matches!(condition, Condition::Absent | Condition::Reserved(_)),
             "the condition of a name reservation must be Absent or Reserved",
         )?;
-        let destination = Destination { path: path.clone(), condition, create_parents: false };
+        let destination =
+            Destination { path: path.clone(), condition, create_parents: false, open_file: None };
         let (location, _) = self.prepare_destination(&destination)?;
         let ((directory, name), renewed) = (location.split_name()?, self.header.clock);
         self.put(keys::name_reservation(directory, name), &NameReservation { id, renewed })?;
@@ -130,8 +131,12 @@ impl WritableState<'_> {
     }
 
     pub fn release_name(&mut self, path: &VolumePath, id: ReservationId) -> Result<()> {
-        let destination =
-            Destination { path: path.clone(), condition: Condition::Always, create_parents: false };
+        let destination = Destination {
+            path: path.clone(),
+            condition: Condition::Always,
+            create_parents: false,
+            open_file: None,
+        };
         let (location, _) = self.prepare_destination(&destination)?;
         self.take_name_reservation(&location, Condition::Reserved(id))
     }

@@ -81,6 +81,9 @@ impl<T: Table> State<T> {
             Query::ListRetiredEntries { path, start_after, limit } => Reply::RetiredEntries(
                 self.list_retired_entries(path, start_after.as_ref(), *limit)?,
             ),
+            Query::ListRenames { since, start_after, limit } => {
+                Reply::Renames(self.list_renames(*since, start_after.as_ref(), *limit)?)
+            }
             Query::GetBlobStatuses(blob_ids) => {
                 check_limit("the number of blobs", blob_ids.len() as u64, MAX_PAGE_LENGTH as u64)?;
                 let statuses = blob_ids.iter().map(|&blob_id| self.get_blob_status(blob_id));

@@ -1,6 +1,9 @@
 //! Removal of entries and of subtrees.
 
-use heronfs_proto::index::{Condition, Entry, IndexError, Outcome, RemoveMode, RetirementCause};
+use heronfs_proto::index::{
+    CommandId, Condition, Entry, IndexError, Outcome, RemoveMode, Retirement, RetirementCause,
+    VersionId,
+};
 use heronfs_proto::path::VolumePath;
 
 use crate::ReplayRules;
@@ -42,6 +45,7 @@ impl WritableState<'_> {
         path: &VolumePath,
         condition: Condition,
         mode: RemoveMode,
+        command_id: Option<CommandId>,
     ) -> Result<Outcome> {
         check_argument(!path.is_root(), "the root of a volume cannot be removed")?;
         let (location, mut node) = self.resolve_path(path)?;
@@ -57,6 +61,7 @@ impl WritableState<'_> {
                     path,
                     condition,
                     RemoveMode::Object { is_directory: true },
+                    command_id,
                 );
             }
             RemoveMode::Object { is_directory: true }
@@ -64,6 +69,7 @@ impl WritableState<'_> {
                     && entry.is_directory()
                     && entry.is_kept() =>
             {
+                self.retain_marker(&location, entry)?;
                 node.entry.metadata = entry.metadata.get_lasting_fields();
                 self.replace_node(&location, &node)?;
                 return Ok(Outcome::Removed { entry_count: 0, is_complete: true });
@@ -71,7 +77,10 @@ impl WritableState<'_> {
             RemoveMode::Object { is_directory: true }
                 if entry.is_directory() && !self.is_unused_directory(entry)? =>
             {
-                if self.rules >= ReplayRules::LEVEL_2 && !entry.is_plain_directory() {
+                if self.rules >= ReplayRules::LEVEL_3 && !entry.is_plain_directory() {
+                    self.retain_marker(&location, entry)?;
+                    node.entry.metadata = entry.metadata.get_lasting_fields();
+                } else if self.rules >= ReplayRules::LEVEL_2 && !entry.is_plain_directory() {
                     node.entry
                         .metadata
                         .update_recorded(|it| it.marker_removed = Some(self.header.wall_time));
@@ -93,7 +102,8 @@ impl WritableState<'_> {
             RemoveMode::Recursive => RetirementCause::RecursiveRemoval(entry.node_id()),
             _ => RetirementCause::Removal,
         };
-        let is_complete = self.remove_subtree(&location, node, mode, cause, &mut entry_count)?;
+        let is_complete =
+            self.remove_subtree(&location, node, mode, (cause, command_id), &mut entry_count)?;
         if is_complete {
             self.touch_parent(&location)?;
         }
@@ -103,6 +113,21 @@ impl WritableState<'_> {
         Ok(Outcome::Removed { entry_count, is_complete })
     }
 
+    /// From feature level 3, retains the S3 marker of `directory`, which stays, as a removed directory
+    /// with a version of its own and the same node.
+    fn retain_marker(&mut self, location: &Location, directory: &Entry) -> Result<()> {
+        if self.rules < ReplayRules::LEVEL_3 || directory.is_plain_directory() {
+            return Ok(());
+        }
+        let mut marker = directory.clone();
+        self.record_change(&mut marker);
+        marker.version = VersionId(self.header.allocate_id());
+        marker.created =
+            directory.metadata.recorded().directory.marker_created.unwrap_or(directory.created);
+        let retirement = self.build_retirement(location, RetirementCause::Removal);
+        self.retire_node(marker.into(), Retirement { is_marker: true, ..retirement })
+    }
+
     /// Removes descendants, depth first, until the work budget is spent; always at least one entry.
     /// Returns whether `node` itself was removed.
     fn remove_subtree(
@@ -110,7 +135,7 @@ impl WritableState<'_> {
         location: &Location,
         node: Node,
         mode: RemoveMode,
-        cause: RetirementCause,
+        (cause, command_id): (RetirementCause, Option<CommandId>),
         entry_count: &mut u64,
     ) -> Result<bool> {
         let version = node.entry.version;
@@ -128,13 +153,23 @@ impl WritableState<'_> {
             let child_location =
                 location.join(version, split_child_key(&key)?.1.trim_end_matches('/'))?;
             let child = self.load_child(child)?;
-            if !self.remove_subtree(&child_location, child, mode, cause, entry_count)? {
+            if !self.remove_subtree(
+                &child_location,
+                child,
+                mode,
+                (cause, command_id),
+                entry_count,
+            )? {
                 return Ok(false);
             }
         }
         self.spend_work(1);
         *entry_count += 1;
-        self.delete_entry(location, node, cause)?;
+        self.detach_entry(location, &node)?;
+        self.retire_node(
+            node,
+            Retirement { command_id, ..self.build_retirement(location, cause) },
+        )?;
         Ok(true)
     }
 

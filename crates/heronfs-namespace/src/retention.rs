@@ -3,15 +3,15 @@
 use std::time::Duration;
 
 use heronfs_proto::index::{
-    Entry, MIN_FORCED_RETENTION, RetiredEntry, Retirement, RetirementCause, VersionId,
+    Entry, MIN_FORCED_RETENTION, RetiredEntry, Retirement, RetirementCause, UnixTime, VersionId,
 };
-use heronfs_proto::path::VolumePath;
 
 use crate::error::{Result, StorageError};
 use crate::keys;
 use crate::name_reservations::RECORD_LIFETIME;
 use crate::records::{MAX_CLOCK_STEP, Node, NodeStatus};
 use crate::state::{State, Table, WritableState};
+use crate::tree::Location;
 use crate::{Command, ReplayRules};
 
 /// While a deadline is pending, an idle group logs a command this often to advance its clock.
@@ -39,6 +39,8 @@ impl<T: Table> State<T> {
         let deadlines = [
             self.get_first(keys::retention_queue())?
                 .map(|(_, (retired, _))| retired.add_duration(retention)),
+            self.get_superseded_deadline()?,
+            self.get_rename_deadline()?,
             self.get_first(keys::upload_queue())?.map(|(_, (deadline, _))| deadline),
             self.get_first(keys::multipart_queue())?.map(|(_, (deadline, _))| deadline),
             self.get_first(keys::hold_queue())?.map(|(_, (deadline, _))| deadline),
@@ -57,31 +59,46 @@ impl<T: Table> State<T> {
 }
 
 impl WritableState<'_> {
-    /// Retains `node`, a version or a directory that was replaced or removed at `path`.
-    pub fn retire_node(
-        &mut self,
-        path: &VolumePath,
-        mut node: Node,
-        cause: RetirementCause,
-    ) -> Result<()> {
-        let is_directory = node.entry.is_directory();
-        if self.header.retention.is_zero() || is_directory && self.rules == ReplayRules::FORMAT_2 {
-            return self.destroy_version(&node.entry);
-        }
-        let (version, clock, time) = (node.entry.version, self.header.clock, self.header.wall_time);
+    /// Describes the retirement of the entry at `location` in this command.
+    pub fn build_retirement(&self, location: &Location, cause: RetirementCause) -> Retirement {
         let cause =
             if self.rules > ReplayRules::FORMAT_2 { cause } else { RetirementCause::Removal };
-        node.status = NodeStatus::Retired {
-            retirement: Retirement { path: path.clone(), time, cause },
-            sequence: if self.rules >= ReplayRules::LEVEL_2 { self.header.sequence } else { 0 },
-        };
+        Retirement::new(location.path.clone(), self.header.wall_time, cause)
+    }
+
+    /// Retains `node`, a version or a directory that has lost its name.
+    pub fn retire_node(&mut self, node: Node, retirement: Retirement) -> Result<()> {
+        let is_directory = node.entry.is_directory();
+        if self.header.retention.is_zero() || is_directory && self.rules == ReplayRules::FORMAT_2 {
+            if self.rules >= ReplayRules::LEVEL_3 {
+                self.record_discard(retirement.time)?;
+            }
+            return self.destroy_version(&node.entry);
+        }
+        let (version, clock) = (node.entry.version, self.header.clock);
         self.header.usage.retained_version_count += u64::from(!is_directory);
-        self.put(keys::node(version), &node)?;
-        self.put(keys::history_item(path, &node.entry), &version)?;
+        self.put(keys::history_item(&retirement.path, &node.entry), &version)?;
+        self.put_retired_node(node, retirement)?;
         Ok(self.put(keys::retention_item(clock, version), &(clock, version))?)
     }
 
-    fn destroy_version(&mut self, entry: &Entry) -> Result<()> {
+    /// Stores `node` under its version, where it stays readable.
+    pub fn put_retired_node(&mut self, mut node: Node, retirement: Retirement) -> Result<()> {
+        let sequence = if self.rules >= ReplayRules::LEVEL_2 { self.header.sequence } else { 0 };
+        node.status = NodeStatus::Retired { retirement, sequence };
+        Ok(self.put(keys::node(node.entry.version), &node)?)
+    }
+
+    /// Records that the state before a change at `time` can no longer be restored.
+    pub fn record_discard(&mut self, time: UnixTime) -> Result<()> {
+        // From level 3, versions and renames expire independently.
+        if self.rules < ReplayRules::LEVEL_3 || self.get(&keys::discarded_until())? < Some(time) {
+            self.put(keys::discarded_until(), &time)?;
+        }
+        Ok(())
+    }
+
+    pub fn destroy_version(&mut self, entry: &Entry) -> Result<()> {
         self.release_blob_references(entry)?;
         Ok(self.delete(keys::node(entry.version))?)
     }
@@ -102,7 +119,7 @@ impl WritableState<'_> {
         self.delete(keys::history_item(&retirement.path, &entry))?;
         self.destroy_version(&entry)?;
         if self.rules >= ReplayRules::LEVEL_2 {
-            self.put(keys::discarded_until(), &retirement.time)?;
+            self.record_discard(retirement.time)?;
         }
         self.spend_work(1);
         Ok(true)
@@ -121,7 +138,7 @@ impl WritableState<'_> {
         Ok(())
     }
 
-    /// Expires locks, uploads, holds, name reservations and retained versions, within the work budget.
+    /// Expires locks, uploads, holds, name reservations, versions and renames, within the work budget.
     pub fn expire_records(&mut self) -> Result<()> {
         self.expire_lock_sessions()?;
         while self.work_budget > 0
@@ -151,6 +168,10 @@ impl WritableState<'_> {
             self.delete_name_reservation(renewed, directory, &name)?;
         }
         while self.work_budget > 0 && self.expire_oldest_version(self.header.retention)? {}
+        while self.work_budget > 0 && self.expire_superseded_version()? {}
+        while self.work_budget > 0 && self.expire_rename()? {
+            self.spend_work(1);
+        }
         if self.get(&keys::discard_marker())?.is_some() {
             self.discard_for_commit()?;
         }

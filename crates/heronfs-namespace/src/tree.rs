@@ -191,13 +191,19 @@ impl WritableState<'_> {
         node: Node,
         cause: RetirementCause,
     ) -> Result<()> {
-        self.unlink_node(location, &node)?;
+        self.detach_entry(location, &node)?;
+        self.retire_node(node, self.build_retirement(location, cause))
+    }
+
+    /// Removes `node` from `location` and from the usage. The caller retains or destroys it.
+    pub fn detach_entry(&mut self, location: &Location, node: &Node) -> Result<()> {
+        self.unlink_node(location, node)?;
         let (usage, entry) = (&mut self.header.usage, &node.entry);
         usage.directory_count -= u64::from(entry.is_directory());
         usage.file_count -= u64::from(!entry.is_directory());
         usage.file_bytes =
             usage.file_bytes.saturating_sub(if entry.is_file() { entry.size } else { 0 });
-        self.retire_node(&location.path, node, cause)
+        Ok(())
     }
 
     /// Stores `node` at `location`, and raises the subtree bounds of its ancestors.

@@ -3,6 +3,7 @@
 mod batch;
 mod entry;
 mod error;
+mod history;
 mod limits;
 mod lock;
 mod metadata;
@@ -14,6 +15,7 @@ mod slice;
 
 pub use entry::*;
 pub use error::*;
+pub use history::*;
 pub use limits::*;
 pub use lock::*;
 pub use metadata::*;
@@ -274,4 +276,6 @@ pub enum Reply {
     NodeIds(Vec<NodeId>),
     /// For each segment of the request, the status of its blob and, if that is live, its hashes.
     SegmentHashes(Vec<(BlobStatus, Vec<Hash>)>),
+    /// Renames, by their time.
+    Renames(Page<RenameRecord, VersionCursor>),
 }

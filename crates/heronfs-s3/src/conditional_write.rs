@@ -132,5 +132,10 @@ impl<'a> ConditionalWrite<'a> {
 }
 
 pub(crate) fn build_options(condition: Condition, attributes: &Attributes) -> WriteOptions {
-    WriteOptions { condition, create_parents: true, attributes: attributes.clone() }
+    WriteOptions {
+        condition,
+        create_parents: true,
+        attributes: attributes.clone(),
+        open_file: None,
+    }
 }

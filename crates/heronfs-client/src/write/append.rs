@@ -117,7 +117,11 @@ impl Client {
             content.set_splice(splice);
         }
         let condition = Condition::AppendTo(base.entry().version);
-        self.commit(&path, content, WriteOptions { condition, create_parents: false, attributes })
-            .await
+        self.commit(
+            &path,
+            content,
+            WriteOptions { condition, create_parents: false, attributes, open_file: None },
+        )
+        .await
     }
 }

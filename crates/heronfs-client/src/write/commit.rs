@@ -10,7 +10,7 @@ use heronfs_proto::index::{
     UPLOAD_KEEP_ALIVE_INTERVAL, UploadRequest,
 };
 use heronfs_proto::path::{Name, RemotePath};
-use heronfs_proto::{BootTime, Hash};
+use heronfs_proto::{BootTime, FeatureLevel, Hash};
 use tokio::io::AsyncRead;
 
 use super::allocation::PendingBlob;
@@ -130,9 +130,15 @@ impl Client {
         &self,
         path: &RemotePath,
         content: &mut StoredContent,
-        options: WriteOptions,
+        mut options: WriteOptions,
     ) -> Result<Entry> {
         self.check_pending(&path.volume, content).await?;
+        // An explicit commit needs its ID only after an implicit one, which has learned the level.
+        let is_recorded = match options.open_file {
+            Some(commit) if commit.is_implicit => self.can_record_intent().await,
+            _ => self.network().get_feature_level() >= FeatureLevel::LEVEL_3,
+        };
+        options.open_file.take_if(|_| !is_recorded);
         let mutation = content.build_commit(path, options);
         self.prefetch_placement(&path.volume);
         extract_entry(self.commit_one(&path.volume, mutation, content).await)

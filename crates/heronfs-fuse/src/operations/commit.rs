@@ -60,7 +60,7 @@ pub(super) fn build_options(
     };
     let mode = draft.mode.or(state.creation.as_ref().map(|_| state.entry.mode));
     let attributes = Attributes { mode, ..build_attributes(draft) };
-    WriteOptions { condition, create_parents: false, attributes }
+    WriteOptions { condition, create_parents: false, attributes, open_file: None }
 }
 
 impl FileSystem {

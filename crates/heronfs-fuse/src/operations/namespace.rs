@@ -19,7 +19,7 @@ use crate::replies::InodeAttributes;
 
 fn build_options(condition: Condition, mode: Option<u32>) -> WriteOptions {
     let attributes = Attributes { mode, ..Attributes::default() };
-    WriteOptions { condition, create_parents: false, attributes }
+    WriteOptions { condition, create_parents: false, attributes, open_file: None }
 }
 
 impl FileSystem {

@@ -66,7 +66,8 @@ pub(crate) async fn replay_commit(
         content.load_base_entry().await?;
         let is_whole_file = description.kind == DraftKind::Replacement || is_exclusive;
         let attributes = Attributes { mode, ..attributes.clone() };
-        let options = WriteOptions { condition, create_parents: false, attributes };
+        let options =
+            WriteOptions { condition, create_parents: false, attributes, open_file: None };
         let commit = |mut stored: StoredContent| {
             stored.is_whole_file = is_whole_file;
             client.commit(target, stored, options.clone())

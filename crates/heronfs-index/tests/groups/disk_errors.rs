@@ -40,7 +40,10 @@ fn database_is_rebuilt_only_if_its_read_errors_persist() {
 
 fn remove_entry(cluster: &mut Cluster, name: &str) -> Result<(), IndexError> {
     let (path, condition) = (parse_path(name), Condition::default());
-    cluster.mutate(0, vec![Mutation::Remove { path, condition, mode: RemoveMode::Recursive }])
+    cluster.mutate(
+        0,
+        vec![Mutation::Remove { path, condition, mode: RemoveMode::Recursive, command_id: None }],
+    )
 }
 
 fn assert_disks_are_full(result: Result<(), IndexError>) {

@@ -43,7 +43,12 @@ pub fn build_commit(path: &str, content: Content) -> Mutation {
 }
 
 pub fn build_remove(path: &str, mode: RemoveMode) -> Mutation {
-    Mutation::Remove { path: parse_path(path), condition: Condition::Always, mode }
+    Mutation::Remove {
+        path: parse_path(path),
+        condition: Condition::Always,
+        mode,
+        command_id: None,
+    }
 }
 
 pub fn build_rename(source: &str, destination: &str) -> Mutation {

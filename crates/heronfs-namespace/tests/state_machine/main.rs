@@ -3,6 +3,7 @@
 mod access;
 mod blobs;
 mod fixture;
+mod history;
 mod locks;
 mod model;
 mod name_reservations;

@@ -9,6 +9,7 @@ use heronfs_proto::{BlobId, FeatureLevel};
 use proptest::prelude::*;
 
 use crate::fixture::*;
+use crate::history::{list_renames, list_retired_entries};
 
 const RETENTION_MINUTES: u64 = 5;
 const UPLOAD_MINUTES: u64 = UPLOAD_TIMEOUT.as_secs() / 60;
@@ -22,7 +23,7 @@ enum Action {
     CreateDirectory(Destination),
     Rename(String, Destination),
     Copy(String, Destination),
-    Remove(String, RemoveMode),
+    Remove(String, RemoveMode, Option<CommandId>),
     AdvanceMinutes(u64),
     List {
         directory: String,
@@ -45,13 +46,15 @@ fn generate_destination() -> impl Strategy<Value = Destination> {
         1 => Just(Condition::Absent),
         1 => Just(Condition::Version(VersionId(0))),
     ];
-    (generate_path(), condition, prop::bool::weighted(0.8)).prop_map(
-        |(path, condition, create_parents)| Destination {
+    let open_file = (0..2u64, prop::bool::weighted(0.8))
+        .prop_map(|(id, is_implicit)| OpenFileCommit { open_file_id: OpenFileId(id), is_implicit });
+    (generate_path(), condition, prop::bool::weighted(0.8), prop::option::weighted(0.7, open_file))
+        .prop_map(|(path, condition, create_parents, open_file)| Destination {
             path: parse_path(&path),
             condition,
             create_parents,
-        },
-    )
+            open_file,
+        })
 }
 
 fn generate_action() -> impl Strategy<Value = Action> {
@@ -72,8 +75,8 @@ fn generate_action() -> impl Strategy<Value = Action> {
             .prop_map(|(source, destination)| Action::Rename(source, destination)),
         2 => (generate_path(), generate_destination())
             .prop_map(|(source, destination)| Action::Copy(source, destination)),
-        2 => (generate_path(), mode)
-            .prop_map(|(path, mode)| Action::Remove(path, mode)),
+        2 => (generate_path(), mode, any::<Option<u64>>())
+            .prop_map(|(path, mode, id)| Action::Remove(path, mode, id.map(CommandId))),
         1 => (1..8u64).prop_map(Action::AdvanceMinutes),
         2 => listing.prop_map(|(directory, name_prefix, start_after, is_recursive, limit)| {
             Action::List { directory, name_prefix, start_after, is_recursive, limit }
@@ -85,8 +88,12 @@ fn generate_action() -> impl Strategy<Value = Action> {
 struct Model {
     /// `None` is a directory.
     entries: BTreeMap<String, Option<BlobExtent>>,
-    /// Each with the minute of its expiry.
-    retained: Vec<(BlobExtent, u64)>,
+    /// The open file of each file that was committed as implicit.
+    implicit_writers: BTreeMap<String, OpenFileId>,
+    /// This and the next two have the minute of each item's expiry.
+    retained: Vec<(BlobExtent, u64, Option<CommandId>)>,
+    superseded: Vec<(BlobExtent, u64)>,
+    renames: Vec<((String, String), u64)>,
     pending: BTreeMap<BlobId, u64>,
     minute: u64,
 }
@@ -99,9 +106,10 @@ impl Model {
         self.entries.keys().filter(|key| key.starts_with(&format!("{path}/"))).cloned().collect()
     }
 
-    fn delete_entry(&mut self, path: &str) {
+    fn delete_entry(&mut self, path: &str, command_id: Option<CommandId>) {
+        self.implicit_writers.remove(path);
         if let Some(Some(blob)) = self.entries.remove(path) {
-            self.retained.push((blob, self.minute + RETENTION_MINUTES));
+            self.retained.push((blob, self.minute + RETENTION_MINUTES, command_id));
         }
     }
 
@@ -133,7 +141,15 @@ impl Model {
     fn put_file(&mut self, destination: &Destination, blob: BlobExtent) -> Result<(), Refusal> {
         let path = self.prepare_destination(destination)?;
         self.check_removable(&path, false)?;
-        self.delete_entry(&path);
+        let open_file = destination.open_file;
+        if open_file.is_some_and(|it| self.implicit_writers.get(&path) == Some(&it.open_file_id)) {
+            let replaced = self.entries.remove(&path).unwrap().unwrap();
+            self.superseded.push((replaced, self.minute + RETENTION_MINUTES));
+        }
+        self.delete_entry(&path, None);
+        if let Some(commit) = open_file.filter(|commit| commit.is_implicit) {
+            self.implicit_writers.insert(path.clone(), commit.open_file_id);
+        }
         self.entries.insert(path, Some(blob));
         self.pending.remove(&blob.blob_id);
         Ok(())
@@ -168,24 +184,33 @@ impl Model {
                 let path = self.prepare_destination(destination)?;
                 if path != source {
                     self.check_removable(&path, is_directory)?;
-                    self.delete_entry(&path);
+                    self.delete_entry(&path, None);
+                    let expiry = self.minute + RETENTION_MINUTES;
+                    self.renames.push(((source.to_owned(), path.clone()), expiry));
                     for key in self.list_descendants(source).into_iter().chain([source.to_owned()])
                     {
                         let entry = self.entries.remove(&key).unwrap();
-                        self.entries.insert(format!("{path}{}", &key[source.len()..]), entry);
+                        let new_key = format!("{path}{}", &key[source.len()..]);
+                        if let Some(writer) = self.implicit_writers.remove(&key) {
+                            self.implicit_writers.insert(new_key.clone(), writer);
+                        }
+                        self.entries.insert(new_key, entry);
                     }
                 }
             }
-            Mutation::Remove { path, mode, .. } => {
+            Mutation::Remove { path, mode, command_id, .. } => {
                 let path = path.as_str();
                 let is_directory = self.entries.get(path).ok_or("NotFound")?.is_none();
                 match mode {
                     RemoveMode::File => self.check_removable(path, false)?,
                     RemoveMode::EmptyDirectory => self.check_removable(path, true)?,
                     RemoveMode::Single => self.check_removable(path, is_directory)?,
-                    _ => self.list_descendants(path).iter().for_each(|key| self.delete_entry(key)),
+                    _ => self
+                        .list_descendants(path)
+                        .iter()
+                        .for_each(|key| self.delete_entry(key, *command_id)),
                 }
-                self.delete_entry(path);
+                self.delete_entry(path, *command_id);
             }
             other => panic!("the model does not implement {other:?}"),
         }
@@ -248,11 +273,15 @@ fn compare_state(group: &Group, model: &Model, blob_ids: &BTreeSet<BlobId>) {
         assert_eq!(group.run_query(query), Ok(Reply::Entry(entry)));
     }
     let files = || model.entries.values().flatten();
-    let retained = model.retained.iter().map(|(blob, _)| blob);
+    let retained = model.retained.iter().map(|(blob, ..)| blob);
     let live: BTreeMap<_, _> =
         files().chain(retained).map(|blob| (blob.blob_id, blob.length)).collect();
     for blob_id in blob_ids {
-        let expected = match (live.contains_key(blob_id), model.pending.contains_key(blob_id)) {
+        let is_superseded = model.superseded.iter().any(|(blob, _)| blob.blob_id == *blob_id);
+        let expected = match (
+            live.contains_key(blob_id) || is_superseded,
+            model.pending.contains_key(blob_id),
+        ) {
             (true, _) => BlobStatus::Live,
             (_, true) => BlobStatus::Pending,
             _ => BlobStatus::Dead,
@@ -269,6 +298,31 @@ fn compare_state(group: &Group, model: &Model, blob_ids: &BTreeSet<BlobId>) {
         multipart_upload_count: 0,
     };
     assert_eq!(group.get_usage(), expected_usage);
+    compare_history(group, model);
+}
+
+fn compare_history(group: &Group, model: &Model) {
+    let retired = list_retired_entries(group);
+    let mut actual = Vec::from_iter(
+        retired
+            .iter()
+            .filter_map(|it| Some((it.entry.blobs.first()?.blob_id, it.retirement.command_id))),
+    );
+    let mut expected =
+        Vec::from_iter(model.retained.iter().map(|(blob, _, id)| (blob.blob_id, *id)));
+    actual.sort();
+    expected.sort();
+    assert_eq!(actual, expected);
+    let renames = list_renames(group, UnixTime(0));
+    let is_recorded = group.feature_level >= FeatureLevel::LEVEL_3;
+    assert_eq!(
+        Vec::from_iter(
+            renames.iter().map(|it| (it.source.to_string(), it.destination.to_string()))
+        ),
+        Vec::from_iter(
+            model.renames.iter().filter(|_| is_recorded).map(|(paths, _)| paths.clone())
+        )
+    );
 }
 
 proptest! {
@@ -279,6 +333,17 @@ proptest! {
     }
 }
 
+fn clear_level_3_fields(mutation: &mut Mutation) {
+    match mutation {
+        Mutation::Commit { destination, .. }
+        | Mutation::CreateDirectory { destination, .. }
+        | Mutation::Rename { destination, .. }
+        | Mutation::Copy { destination, .. } => destination.open_file = None,
+        Mutation::Remove { command_id, .. } => *command_id = None,
+        _ => {}
+    }
+}
+
 fn run_actions(actions: Vec<Action>, feature_level: FeatureLevel) {
     let mut group = Group::create_volume();
     group.feature_level = feature_level;
@@ -286,7 +351,7 @@ fn run_actions(actions: Vec<Action>, feature_level: FeatureLevel) {
     let (mut model, mut blob_ids) = (Model::default(), BTreeSet::new());
     for action in actions {
         let attributes = Attributes::default();
-        let mutation = match action {
+        let mut mutation = match action {
             Action::Put { destination, length } => {
                 let blob_id = group.begin_upload();
                 assert!(blob_ids.insert(blob_id), "blob {blob_id} was allocated twice");
@@ -309,11 +374,16 @@ fn run_actions(actions: Vec<Action>, feature_level: FeatureLevel) {
                 destination,
                 attributes,
             },
-            Action::Remove(path, mode) => build_remove(&path, mode),
+            Action::Remove(path, mode, command_id) => {
+                let (path, condition) = (parse_path(&path), Condition::Always);
+                Mutation::Remove { path, condition, mode, command_id }
+            }
             Action::AdvanceMinutes(minutes) => {
                 group.advance_time(Duration::from_mins(minutes));
                 model.minute += minutes;
-                model.retained.retain(|&(_, expiry)| expiry > model.minute);
+                model.retained.retain(|&(_, expiry, _)| expiry > model.minute);
+                model.superseded.retain(|&(_, expiry)| expiry > model.minute);
+                model.renames.retain(|&(_, expiry)| expiry > model.minute);
                 model.pending.retain(|_, expiry| *expiry > model.minute);
                 compare_state(&group, &model, &blob_ids);
                 continue;
@@ -331,6 +401,9 @@ fn run_actions(actions: Vec<Action>, feature_level: FeatureLevel) {
                 continue;
             }
         };
+        if feature_level < FeatureLevel::LEVEL_3 {
+            clear_level_3_fields(&mut mutation);
+        }
         let mut next_model = model.clone();
         let expected = next_model.apply_mutation(&mutation);
         let actual =

@@ -12,7 +12,8 @@ fn build_reservation(path: &VolumePath, condition: Condition, id: u64) -> Mutati
 }
 
 fn build_conditional_commit(path: &VolumePath, condition: Condition) -> Mutation {
-    let destination = Destination { path: path.clone(), condition, create_parents: false };
+    let destination =
+        Destination { path: path.clone(), condition, create_parents: false, open_file: None };
     Mutation::Commit { destination, content: Content::default(), attributes: Attributes::default() }
 }
 

@@ -23,7 +23,7 @@ fn commit_file(
     condition: Condition,
 ) -> Result<Entry, IndexError> {
     let mutation = Mutation::Commit {
-        destination: Destination { path, condition, create_parents: true },
+        destination: Destination { path, condition, create_parents: true, open_file: None },
         content: build_content(group.begin_upload(), 10),
         attributes: Attributes::default(),
     };
@@ -43,7 +43,7 @@ fn append_of_no_bytes_keeps_attributes_that_changed_since_its_base() {
         .apply_mutation(Mutation::SetAttributes { path: path.clone(), condition, attributes })
         .unwrap();
     let condition = Condition::AppendTo(base.version);
-    let destination = Destination { path, condition, create_parents: false };
+    let destination = Destination { path, condition, create_parents: false, open_file: None };
     let (content, attributes) = (build_content(group.begin_upload(), 1), Attributes::default());
     group.apply_mutation(Mutation::Commit { destination, content, attributes }).unwrap();
     let entry = group.get_entry("file").unwrap();
@@ -70,7 +70,14 @@ fn anchored_paths_follow_a_renamed_directory() {
     );
 
     let (path, mode) = (directory.clone(), RemoveMode::Recursive);
-    group.apply_mutation(Mutation::Remove { path, condition: Condition::Always, mode }).unwrap();
+    group
+        .apply_mutation(Mutation::Remove {
+            path,
+            condition: Condition::Always,
+            mode,
+            command_id: None,
+        })
+        .unwrap();
     for path in [file, directory.join("log").unwrap()] {
         let expected = Err(IndexError::NoSuchNode(path.anchor()));
         assert_eq!(commit_file(&mut group, path, Condition::Always), expected);

@@ -9,6 +9,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use serde::{Deserialize, Serialize};
 
 use super::{BlobSlice, Metadata, NodeHistory};
+use crate::codec::Since;
 use crate::{BlobId, Hash};
 
 /// Wall-clock time in nanoseconds since 1970. No safety property depends on it.
@@ -134,6 +135,13 @@ pub struct Entry {
     pub metadata: Metadata,
     /// The source of [`Self::node_id`], [`Self::changed`] and [`Self::extends`].
     pub history: NodeHistory,
+    /// For an implicit commit, [`super::OpenFileId::get_digest`] of its open file.
+    #[serde(default, with = "Since::<3>")]
+    pub implicit_writer: Option<u64>,
+    /// The time of the first of the implicit commits that this version has superseded. The versions
+    /// from then until `created` are not retained.
+    #[serde(default, with = "Since::<3>")]
+    pub superseded_since: Option<UnixTime>,
 }
 
 impl Entry {
@@ -156,7 +164,14 @@ impl Entry {
             etag: None,
             metadata: Metadata::default(),
             history: NodeHistory::Created,
+            implicit_writer: None,
+            superseded_since: None,
         }
+    }
+
+    /// Returns when this version, or the first one that it has superseded, was committed.
+    pub fn get_first_commit_time(&self) -> UnixTime {
+        self.superseded_since.unwrap_or(self.created)
     }
 
     /// Returns whether this is a directory.

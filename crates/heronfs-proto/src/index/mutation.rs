@@ -5,9 +5,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Attributes, BlobSlice, ChunkHashes, DeletedVolume, Entry, LockId, LockMode, LockSessionId,
-    VersionId, VolumeRecord,
+    Attributes, BlobSlice, ChunkHashes, CommandId, DeletedVolume, Entry, LockId, LockMode,
+    LockSessionId, OpenFileCommit, VersionId, VolumeRecord,
 };
+use crate::codec::Since;
 use crate::path::{Name, VolumePath};
 use crate::{Access, Contact, Hash, VolumeId};
 
@@ -45,12 +46,15 @@ pub struct Destination {
     pub condition: Condition,
     /// Whether missing parent directories are created.
     pub create_parents: bool,
+    /// The open file that a commit saves.
+    #[serde(default, with = "Since::<3>")]
+    pub open_file: Option<OpenFileCommit>,
 }
 
 /// Replaces unconditionally and creates parent directories.
 impl From<VolumePath> for Destination {
     fn from(path: VolumePath) -> Self {
-        Self { path, condition: Condition::Always, create_parents: true }
+        Self { path, condition: Condition::Always, create_parents: true, open_file: None }
     }
 }
 
@@ -136,8 +140,15 @@ pub enum Mutation {
         destination: Destination,
         attributes: Attributes,
     },
-    /// Removes `path`. The outcome is [`Outcome::Removed`].
-    Remove { path: VolumePath, condition: Condition, mode: RemoveMode },
+    /// Removes `path`. The outcome is [`Outcome::Removed`]. Each [`super::Retirement`] gets
+    /// `command_id`, which is the same in all batches of one recursive removal.
+    Remove {
+        path: VolumePath,
+        condition: Condition,
+        mode: RemoveMode,
+        #[serde(default, with = "Since::<3>")]
+        command_id: Option<CommandId>,
+    },
 
     /// Starts a multipart upload to `path`. The outcome is [`Outcome::Multipart`].
     CreateMultipart { path: VolumePath, attributes: Attributes },

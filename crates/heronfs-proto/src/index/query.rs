@@ -7,8 +7,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ChunkHashes, Entry, LockMode, LockSessionId, MultipartId, NodeId, UnixTime, VersionId,
+    ChunkHashes, CommandId, Entry, LockMode, LockSessionId, MultipartId, NodeId, UnixTime,
+    VersionId,
 };
+use crate::codec::Since;
 use crate::path::{Name, VolumePath};
 use crate::{Access, BlobId, Capability, Contact, SegmentId, VolumeId};
 
@@ -96,6 +98,8 @@ pub enum Query {
     ListLockedNodes { first: NodeId, last: NodeId, session_id: Option<LockSessionId> },
     /// `SegmentHashes`, for at most 128 segments. Peers and administrators only.
     GetSegmentHashes(Vec<SegmentId>),
+    /// `Renames` in the whole volume after `since`, by their time. From feature level 3.
+    ListRenames { since: UnixTime, start_after: Option<VersionCursor>, limit: u32 },
 }
 
 impl Query {
@@ -210,10 +214,23 @@ pub struct Retirement {
     pub time: UnixTime,
     /// The kind of mutation.
     pub cause: RetirementCause,
+    /// The ID of the recursive removal, if its client has sent one.
+    #[serde(default, with = "Since::<3>")]
+    pub command_id: Option<CommandId>,
+    /// Whether the entry is only the S3 marker of a directory that stayed.
+    #[serde(default, with = "Since::<3>")]
+    pub is_marker: bool,
+}
+
+impl Retirement {
+    /// Describes the retirement of a whole entry, without a command ID.
+    pub fn new(path: VolumePath, time: UnixTime, cause: RetirementCause) -> Self {
+        Self { path, time, cause, command_id: None, is_marker: false }
+    }
 }
 
 /// The kind of mutation that took an entry's name.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum RetirementCause {
     /// A commit, a copy or a rename put another entry at its path.
     Replacement,
@@ -298,7 +315,8 @@ pub struct VolumeInfo {
     /// The time of the last log command.
     pub changed: UnixTime,
     /// The time at which the last discarded version was replaced or removed. Versions are discarded
-    /// in that order. From feature level 2.
+    /// in that order. From feature level 2; from level 3 it also covers renames, and changes while
+    /// the retention is 0.
     #[serde(default)]
     pub discarded_until: Option<UnixTime>,
 }

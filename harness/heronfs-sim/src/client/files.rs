@@ -128,6 +128,7 @@ impl ClientIo {
             path: path.path.clone(),
             condition: Condition::Always,
             mode: RemoveMode::File,
+            command_id: None,
         };
         match self.mutate(&path.volume, mutation).await {
             Ok(_) => self.history.end_call(call, Response::Acknowledged),

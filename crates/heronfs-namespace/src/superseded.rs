@@ -1,0 +1,85 @@
+//! Implicit commits, which use no retention. From feature level 3.
+//!
+//! A mount commits an open file at moments that no program chose, as at each unlock. When the same
+//! open file replaces such a version, that is superseded: it has no history record, and the blobs
+//! that only superseded versions use are not in the volume's stored bytes. It stays readable by its
+//! number for the forced retention, so running reads finish as they would under a full quota.
+
+use heronfs_proto::index::{Entry, OpenFileCommit, RetirementCause};
+
+use crate::error::{Result, StorageError};
+use crate::keys;
+use crate::records::{IndexTime, Node};
+use crate::state::{State, Table, WritableState};
+use crate::tree::Location;
+
+impl<T: Table> State<T> {
+    /// Returns when the oldest superseded version expires.
+    pub fn get_superseded_deadline(&self) -> Result<Option<IndexTime>, StorageError> {
+        let item = self.get_first(keys::superseded_queue())?;
+        Ok(item.map(|(_, (superseded, _))| superseded.add_duration(self.get_forced_retention())))
+    }
+}
+
+/// Returns whether `commit` supersedes the version `replaced`.
+pub(crate) fn is_superseded_by(replaced: &Entry, commit: Option<OpenFileCommit>) -> bool {
+    commit.is_some_and(|commit| replaced.implicit_writer == Some(commit.open_file_id.get_digest()))
+}
+
+impl WritableState<'_> {
+    /// Removes the file `node` from `location` without retaining it.
+    pub fn supersede_version(&mut self, location: &Location, node: Node) -> Result<()> {
+        self.detach_entry(location, &node)?;
+        let (version, clock) = (node.entry.version, self.header.clock);
+        if self.header.retention.is_zero() {
+            return self.destroy_version(&node.entry);
+        }
+        self.add_superseded_references(&node.entry, 1)?;
+        self.put_retired_node(node, self.build_retirement(location, RetirementCause::Replacement))?;
+        Ok(self.put(keys::superseded_item(clock, version), &(clock, version))?)
+    }
+
+    /// Destroys the oldest superseded version if it has expired, and returns whether it did.
+    pub fn expire_superseded_version(&mut self) -> Result<bool> {
+        let item = self.get_first(keys::superseded_queue())?;
+        let Some((key, (_, version))) = item.filter(|(_, (superseded, _))| {
+            superseded.add_duration(self.get_forced_retention()) <= self.header.clock
+        }) else {
+            return Ok(false);
+        };
+        let entry = self.get_retired_entry(version)?.entry;
+        self.add_superseded_references(&entry, -1)?;
+        self.delete(key)?;
+        self.destroy_version(&entry)?;
+        self.spend_work(1);
+        Ok(true)
+    }
+
+    fn add_superseded_references(&mut self, entry: &Entry, change: i64) -> Result<()> {
+        for blob in &entry.blobs {
+            let (length, reference_count) = self.get_live_blob(blob.blob_id)?;
+            let previous_count = self.get(&keys::superseded_references(blob.blob_id))?.unwrap_or(0);
+            let count = previous_count.strict_add_signed(change);
+            self.put_count(keys::superseded_references(blob.blob_id), count)?;
+            self.update_stored_bytes(length, reference_count, previous_count, count);
+        }
+        Ok(())
+    }
+
+    /// A blob of `length` is charged unless its references and those from superseded versions are
+    /// equally many. One of the two counts has changed from `previous_count` to `count`.
+    pub fn update_stored_bytes(
+        &mut self,
+        length: u64,
+        other_count: u64,
+        previous_count: u64,
+        count: u64,
+    ) {
+        let stored_bytes = &mut self.header.usage.stored_bytes;
+        match (previous_count == other_count, count == other_count) {
+            (false, true) => *stored_bytes -= length,
+            (true, false) => *stored_bytes += length,
+            _ => {}
+        }
+    }
+}
