@@ -1,5 +1,6 @@
 """`undelete -r` of what programs have done on a mount."""
 
+import re
 import shlex
 import shutil
 import sqlite3
@@ -84,3 +85,20 @@ def test_copied_tree_returns_whole_with_a_journal_that_rm_removed(directory, tmp
     assert run_shell(script, directory.path).returncode == 0
     assert not directory.run("undelete", "tree", "-r", "--within", "1h").stderr
     assert sorted(path.name for path in (directory / "tree").iterdir()) == names
+
+
+def test_removal_that_a_commit_overlapped_is_refused_with_its_possible_starts(directory):
+    for name in "first", "second":
+        directory.write_remote(name, b"content")
+    (directory / "first").unlink()
+    (directory / "output").write_bytes(b"output")
+    for name in "second", "output":
+        (directory / name).unlink()
+    undelete = ("undelete", "-r", directory.remote_path)
+    result = directory.cluster.run(*undelete, check=False)
+    assert (result.returncode, list_names(directory)) == (2, [])
+    earlier, later = re.findall(r"--at (\S+) is before", result.stderr.decode())
+    directory.cluster.run(*undelete, "--at", later)
+    assert list_names(directory) == ["output", "second"]
+    directory.cluster.run(*undelete, "--at", earlier)
+    assert list_names(directory) == ["first", "output", "second"]

@@ -3,7 +3,6 @@
 import json
 
 import pytest
-from botocore.exceptions import ClientError
 
 from s3_helpers import BUCKET, list_keys, read_object
 
@@ -52,8 +51,25 @@ def test_undelete_restores_only_a_marker_that_was_created_before_its_time(
     assert list_keys(s3, prefix) == [f"{prefix}/{name}" for name in expected_names]
 
 
-@pytest.mark.xfail(strict=True, raises=ClientError, reason="only removed directories are retained")
 def test_undelete_restores_the_marker_of_a_directory_that_stays(s3, cluster, prefix):
     put_tree_and_delete(s3, prefix, [""])
-    cluster.run("undelete", "-r", f"/{BUCKET}/{prefix}", check=False)
-    s3.head_object(Bucket=BUCKET, Key=f"{prefix}/")
+    cluster.run("undelete", "-r", f"/{BUCKET}/{prefix}")
+    assert s3.head_object(Bucket=BUCKET, Key=f"{prefix}/")["Metadata"]["run"] == "17"
+
+
+@pytest.mark.parametrize("origin", ["mkdir", "mount"])
+def test_undelete_restores_the_marker_of_a_directory_that_outlived_it(
+    s3, directory, prefix, origin
+):
+    if origin == "mkdir":
+        directory.run("mkdir", "tree")
+    s3.put_object(Bucket=BUCKET, Key=f"{prefix}/tree/", Metadata={"run": "17"})
+    if origin == "mount":
+        (directory / "tree/file").write_bytes(b"content")
+    else:
+        directory.write_remote("tree/file", b"content")
+    s3.delete_object(Bucket=BUCKET, Key=f"{prefix}/tree/")
+    directory.run("rm", "tree", "-r")
+    directory.run("undelete", "tree", "-r")
+    assert directory.read_remote("tree/file") == b"content"
+    assert list_keys(s3, f"{prefix}/tree") == [f"{prefix}/tree/", f"{prefix}/tree/file"]

@@ -7,7 +7,7 @@
 - **Fix:** From feature level 2, the index stores the time at which an existing directory becomes a marker. A replacement of the marker keeps that time.
   `--at` restores the directory without a later marker.
 - **Limits:** Attributes have no versions. A marker that was replaced after T returns with its last metadata, as a file does with its last mode.
-  One that was deleted and stored again after T is omitted, since [its deletion retained nothing](undelete-omits-directory-marker.md).
+  One that was deleted and stored again after T is omitted, since its deletion retained nothing.
 - **Cost:** About 40 bytes in such a directory.
 - **Test:** `test_undelete_restores_only_a_marker_that_was_created_before_its_time` failed before. At level 1,
   `test_undelete_omits_a_marker_that_was_created_after_its_time` is expected to fail.

@@ -4,6 +4,7 @@ mod commands;
 mod configuration;
 mod context;
 mod exit;
+mod history;
 mod logging;
 mod output;
 mod progress;

@@ -2,42 +2,123 @@
 
 use clap::Args;
 use futures::TryStreamExt;
-use heronfs_client::{Error, WriteOptions};
-use heronfs_proto::index::{IndexError, VersionId};
+use heronfs_client::{Client, WriteOptions};
+use heronfs_proto::FeatureLevel;
+use heronfs_proto::index::{Condition, UnixTime, VersionId};
 use heronfs_proto::path::RemotePath;
 
 use crate::context::Context;
+use crate::exit::UsageError;
+use crate::history::{
+    PastTree, Plan, Policy, TimeArgument, build_not_retained_error, copy_version, format_exact_time,
+};
+use crate::output::{escape_text, print_message};
 
 #[derive(Args)]
 pub struct Arguments {
-    /// A current or removed file, as /VOLUME/path
+    /// A current or removed file or directory, as /VOLUME/path
     remote: RemotePath,
     /// The version, from `heronfs versions` [default: the last one that was replaced or removed]
-    #[arg(long, value_name = "V")]
+    #[arg(long, value_name = "V", conflicts_with = "at")]
     version: Option<VersionId>,
+    /// Restore what was there at this time, such as 2027-01-08T14:30:00Z, or this long ago, such as 2h
+    #[arg(long, value_name = "TIME")]
+    at: Option<TimeArgument>,
+    /// Restore every file of the tree that was changed, moved or removed since then
+    #[arg(short, long, short_alias = 'R', requires = "at")]
+    recursive: bool,
+    /// Also remove the entries that the tree did not have then; they are retained
+    #[arg(long, requires = "recursive")]
+    delete: bool,
+    /// List the changes, and make none
+    #[arg(long, requires = "at")]
+    dry_run: bool,
 }
 
-pub async fn run(
-    Arguments { remote, version }: Arguments,
+pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
+    let (client, remote) = (&context.connect().await?, &arguments.remote);
+    if let Some(at) = arguments.at {
+        let time = at.resolve_time(client, &remote.volume).await?;
+        return restore_time(&arguments, time, client, context).await;
+    }
+    let version = match arguments.version {
+        Some(version) => version,
+        None => find_last_retired_version(client, remote).await?,
+    };
+    let entry = client.copy(remote, Some(version), remote, WriteOptions::default()).await?;
+    context.print_entry(remote, &entry)
+}
+
+/// The last one need not have the largest number, which a rename keeps.
+async fn find_last_retired_version(
+    client: &Client,
+    remote: &RemotePath,
+) -> anyhow::Result<VersionId> {
+    let versions: Vec<_> = client.list_versions(remote, false).try_collect().await?;
+    let retained = versions.into_iter().rev().filter(|version| version.retired.is_some());
+    let last = retained.max_by_key(|version| (version.retired_sequence, version.retired));
+    Ok(last.ok_or_else(|| build_not_retained_error(remote, "no retained version"))?.entry.version)
+}
+
+async fn restore_time(
+    arguments: &Arguments,
+    time: UnixTime,
+    client: &Client,
     context: &Context,
 ) -> anyhow::Result<()> {
-    let client = context.connect().await?;
-    let version = match version {
-        Some(version) => version,
-        None => {
-            // The last one need not have the largest number, which a rename keeps.
-            let versions: Vec<_> = client.list_versions(&remote, false).try_collect().await?;
-            let retained = versions.into_iter().rev().filter(|version| version.retired.is_some());
-            let last = retained.max_by_key(|version| (version.retired_sequence, version.retired));
-            last.ok_or_else(|| build_nothing_retained_error(&remote))?.entry.version
+    let Arguments { remote, recursive, delete, dry_run, .. } = arguments;
+    let mut tree = PastTree::load(client, remote, time).await?;
+    let (mut gaps, time_text) = (tree.list_gaps(remote), format_exact_time(time));
+    if tree.entries.is_empty() {
+        let error = build_not_retained_error(remote, format!("nothing was there at {time_text}"));
+        return Err(gaps.pop().unwrap_or(error));
+    }
+    if !recursive {
+        let file = tree.entries.get(&remote.path).filter(|entry| !entry.is_directory());
+        let file = file.ok_or_else(|| UsageError(format!("{remote} is a directory; use -r")))?;
+        if !dry_run {
+            let copy = copy_version(client, file.version, remote, Condition::Always).await?;
+            return context.print_entry(remote, &copy);
         }
-    };
-    let entry = client.copy(&remote, Some(version), &remote, WriteOptions::default()).await?;
-    context.print_entry(&remote, &entry)
-}
-
-/// Returns an error, with the exit code of "not found", for a `path` with nothing to restore.
-pub fn build_nothing_retained_error(path: &RemotePath) -> anyhow::Error {
-    let error = Error::from(IndexError::NotFound(path.to_string()));
-    anyhow::Error::from(error).context("no retained version")
+    }
+    let has_renames = client.has_feature_level(FeatureLevel::LEVEL_3).await?;
+    if !has_renames {
+        print_message(
+            "warning: until `upgrade finalize`, an entry that was moved out of the tree does not return",
+        );
+    }
+    // An entry whose earlier version is unknown would look like a later one.
+    let is_complete = tree.discarded_until.is_none() && tree.uncertain_paths.is_empty();
+    if *delete && !is_complete {
+        print_message(
+            "removing no later entries, because the tree at that time is not fully known",
+        );
+    }
+    tree.current.retain(|path, _| !tree.unretained.contains_key(path));
+    let policy = if *delete && is_complete { Policy::Mirror } else { Policy::Replace };
+    let mut plan = Plan::new(remote, time, &tree.entries, &tree.current, policy);
+    for (path, file) in &tree.entries {
+        if file.metadata.recorded().attribute_change.is_some_and(|change| change.time > time) {
+            let cause = format!(
+                "the mode or the modification time was set after {time_text}, and the earlier one is unknown"
+            );
+            plan.errors.push(build_not_retained_error(&remote.with_path(path.clone()), cause));
+        }
+    }
+    plan.errors.append(&mut gaps);
+    if !context.is_json {
+        let verb = if *dry_run { "Would restore" } else { "Restoring" };
+        context.print_record(&(), escape_text(&format!("{verb} {remote} as of {time_text}")))?;
+    }
+    if plan.kept_count > 0 && !delete {
+        print_message(format_args!(
+            "keeping {} later files; --delete removes them",
+            plan.kept_count
+        ));
+    }
+    if *dry_run {
+        plan.print_changes(context, true)
+    } else {
+        plan.apply_changes(client, context).await
+    }
 }

@@ -1,12 +1,14 @@
 //! Retained versions: `versions`, `restore`, `undelete` and `volume retention`.
 
+mod model;
+
 use std::fs;
 use std::process::Stdio;
 
-use heronfs_proto::index::{Condition, Mutation, RemoveMode};
-use heronfs_proto::path::Name;
+use heronfs_proto::index::CommandId;
 use rustix::fs::{CWD, Mode, mkfifoat};
 
+use self::model::remove_entries;
 use crate::administration::create_admin_client;
 use crate::fixture::{KillOnDrop, TestCluster, inspect_process, wait_until};
 
@@ -61,7 +63,7 @@ fn undelete_restores_last_versions_and_keeps_newer_files() {
     cluster.run(&["rm", "-r", "/data/tree"]).expect_success();
     cluster.put("/data/tree/c", b"newer");
     cluster.run(&["undelete", "/data/tree/c"]).expect_failure(7, "already exists");
-    cluster.run(&["undelete", "-r", "/data/tree"]).expect_success();
+    cluster.run(&["undelete", "-r", "/data/tree"]).expect_failure(7, "restore '/data/tree/c' --at");
     cluster.assert_content("/data/tree/a/b", b"last");
     cluster.assert_content("/data/tree/c", b"newer");
 }
@@ -129,19 +131,24 @@ fn undelete_restores_the_last_of_two_quick_removals() {
     }
 }
 
+/// Deletes every copy of `blob_id` in a cluster of 3 peers.
+fn remove_blob(cluster: &TestCluster, blob_id: &serde_json::Value) {
+    cluster.kill_peers(&[0, 1, 2]);
+    let chunks = cluster.peers().iter().flat_map(|peer| peer.list_chunks().unwrap());
+    for chunk in chunks.filter(|chunk| *blob_id == chunk.chunk_id.blob_id.to_string()) {
+        fs::remove_file(chunk.path).unwrap();
+    }
+    cluster.restart_peers(&[0, 1, 2]).unwrap();
+    cluster.put("/data/other", b"the index accepts writes again");
+}
+
 #[test]
 fn undelete_restores_the_rest_of_a_tree_with_a_lost_file() {
     let cluster = TestCluster::start(3);
     let blob_id = cluster.put("/data/run/deep/lost", b"lost")["blobs"][0].clone();
     cluster.put("/data/run/kept", b"kept");
     cluster.run(&["rm", "-r", "/data/run"]).expect_success();
-    cluster.kill_peers(&[0, 1, 2]);
-    let chunks = cluster.peers().iter().flat_map(|peer| peer.list_chunks().unwrap());
-    for chunk in chunks.filter(|chunk| blob_id == chunk.chunk_id.blob_id.to_string()) {
-        fs::remove_file(chunk.path).unwrap();
-    }
-    cluster.restart_peers(&[0, 1, 2]).unwrap();
-    cluster.put("/data/other", b"the index accepts writes again");
+    remove_blob(&cluster, &blob_id);
     cluster
         .run(&["undelete", "-r", "/data/run", "--timeout=5s"])
         .expect_failure(4, "/data/run/deep/lost");
@@ -243,7 +250,8 @@ fn repeated_undelete_restores_the_journal_of_an_unchanged_database() {
         if is_changed {
             cluster.put(&paths[0], b"new content");
         }
-        cluster.run(&["undelete", "-r", directory]).expect_success();
+        let exit_code = cluster.run(&["undelete", "-r", directory]).exit_code();
+        assert_eq!(exit_code, Some(if is_changed { 7 } else { 0 }));
         assert_eq!(cluster.list_paths(directory), paths[..if is_changed { 1 } else { 2 }]);
     }
 }
@@ -265,28 +273,60 @@ fn undelete_omits_the_journal_of_an_earlier_recursive_removal() {
 fn undelete_matches_the_journals_to_the_first_of_two_databases_that_one_rm_removed() {
     let (cluster, runtime) = (TestCluster::start(3), tokio::runtime::Runtime::new().unwrap());
     let client = create_admin_client(&cluster, &runtime);
-    // These follow the databases in name order, and fill the first batch of the removal.
-    let padding = cluster.get_local_path("padding");
-    fs::create_dir(&padding).unwrap();
-    for number in 0..1100 {
-        fs::create_dir(padding.join(number.to_string())).unwrap();
-    }
-    cluster.run(&["put", "-r", padding.to_str().unwrap(), "/data/run/z"]).expect_success();
     let put_files = |names: [&str; 3], content: &[u8]| {
         names.map(|name| cluster.put(&format!("/data/run/{name}"), content))
     };
+    cluster.put("/data/run/z", b"");
     put_files(["a", "a-wal", "b"], b"first");
-    let (path, mode) = ("run".parse().unwrap(), RemoveMode::Recursive);
-    let batch = Mutation::Remove { path, condition: Condition::Always, mode };
-    runtime.block_on(client.mutate(&"data".parse::<Name>().unwrap(), batch)).unwrap();
+    let remote = "/data/run".parse().unwrap();
+    runtime.block_on(remove_entries(&client, &remote, Some(CommandId(1)), 3));
     put_files(["a", "b", "b-wal"], b"second");
-    cluster.run(&["rm", "-r", "/data/run"]).expect_success();
+    assert!(runtime.block_on(remove_entries(&client, &remote, Some(CommandId(1)), 4)));
 
     cluster.run(&["undelete", "-r", "/data/run"]).expect_success();
     for path in ["/data/run/a", "/data/run/a-wal", "/data/run/b"] {
         cluster.assert_content(path, b"first");
     }
     cluster.run(&["stat", "/data/run/b-wal"]).expect_failure(3, "not found");
+}
+
+#[test]
+fn undelete_joins_an_interrupted_removal_and_its_repeat_only_by_their_ids() {
+    let (cluster, runtime) = (TestCluster::start(3), tokio::runtime::Runtime::new().unwrap());
+    let client = create_admin_client(&cluster, &runtime);
+    for (directory, command_id) in [("/data/new", Some(CommandId(1))), ("/data/old", None)] {
+        let paths = ["a", "b", "c"].map(|name| format!("{directory}/{name}"));
+        paths.iter().for_each(|path| drop(cluster.put(path, b"first")));
+        runtime.block_on(remove_entries(&client, &directory.parse().unwrap(), command_id, 2));
+        cluster.put(&paths[0], b"rewritten");
+        cluster.run(&["rm", "-r", directory]).expect_success();
+        let finished = cluster.run(&["undelete", "-r", directory]);
+        if command_id.is_none() {
+            assert_eq!(finished.get_stderr().matches(" is before ").count(), 2);
+            assert_eq!(finished.exit_code(), Some(2));
+            cluster.run(&["stat", directory]).expect_failure(3, "not found");
+        } else {
+            finished.expect_success();
+            assert_eq!(cluster.list_paths(directory), paths);
+            cluster.assert_content(&paths[0], b"rewritten");
+        }
+    }
+}
+
+#[test]
+fn database_returns_only_after_its_journal() {
+    let cluster = TestCluster::start(3);
+    let blob_id = cluster.put("/data/run/lost-wal", b"lost")["blobs"][0].clone();
+    for name in ["db", "db-wal", "lost"] {
+        cluster.put(&format!("/data/run/{name}"), b"content");
+    }
+    cluster.run(&["rm", "-r", "/data/run"]).expect_success();
+    remove_blob(&cluster, &blob_id);
+    assert_eq!(cluster.run(&["undelete", "-r", "/data/run", "--timeout=5s"]).exit_code(), Some(4));
+    let entries = cluster.run(&["ls", "--json", "/data/run"]).expect_json_lines();
+    let [database, journal] = &entries[..] else { panic!("expected 2 files, got {entries:?}") };
+    assert_eq!(journal["path"], "/data/run/db-wal");
+    assert!(journal["version"].as_u64() < database["version"].as_u64());
 }
 
 #[test]
@@ -312,7 +352,7 @@ fn undelete_prefers_a_file_to_the_directory_that_it_followed() {
 
     cluster.run(&["rm", "/data/run/output"]).expect_success();
     cluster.run(&["mkdir", "/data/run/output"]).expect_success();
-    cluster.run(&["undelete", "-r", "/data/run", "--within", "1h"]).expect_success();
+    cluster.run(&["undelete", "-r", "/data/run", "--within", "1h"]).expect_failure(7, "directory");
     cluster.assert_content("/data/run/output/part", b"part");
 }
 

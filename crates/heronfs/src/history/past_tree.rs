@@ -1,0 +1,243 @@
+//! Reconstructs a tree as it was at one time.
+//!
+//! The tree consisted of the versions that were committed before that time and not yet retired. Each
+//! is found at its last path, from which the later renames lead back to its path at that time.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use heronfs_client::{Client, Error};
+use heronfs_proto::index::{Entry, RenameRecord, RetiredEntry, UnixTime, VersionId};
+use heronfs_proto::path::{RemotePath, VolumePath};
+
+use super::markers::omit_later_marker;
+use super::{
+    MAX_CONCURRENT_REQUESTS, Tree, build_incomplete_error, build_not_retained_error, find_entry,
+    format_exact_time, iterate_ancestors, merge_markers, quote_path,
+};
+
+/// A rename during the listing can hide entries from it, so the listing is repeated.
+const MAX_LISTING_ATTEMPTS: usize = 3;
+
+/// A position in the log of the index; see [`RetiredEntry::get_order`].
+type Order = (u64, UnixTime);
+const CURRENT_ORDER: Order = (u64::MAX, UnixTime(i64::MAX));
+
+/// A tree at one time, and now.
+pub struct PastTree {
+    /// The entries at that time, the root included.
+    pub entries: Tree,
+    /// The current entries, the root included.
+    pub current: Tree,
+    /// The files that existed with a content that was not retained, and their next versions.
+    pub unretained: Tree,
+    /// The paths whose entries may have been elsewhere, because their renames have no record.
+    pub uncertain_paths: BTreeSet<VolumePath>,
+    /// Set if the volume has discarded versions or renames after that time.
+    pub discarded_until: Option<UnixTime>,
+    /// The time.
+    pub time: UnixTime,
+}
+
+/// A version with its last path, which it had up to `order`.
+struct Candidate {
+    path: VolumePath,
+    entry: Entry,
+    order: Order,
+    is_marker: bool,
+}
+
+/// The renames after the time of a [`PastTree`], in their order.
+struct RenameLog {
+    renames: Vec<RenameRecord>,
+    indexes_by_destination: BTreeMap<VolumePath, Vec<usize>>,
+}
+
+fn join_relative(
+    directory: &VolumePath,
+    path: &VolumePath,
+    prefix: &VolumePath,
+) -> Option<VolumePath> {
+    directory.join(path.strip_prefix(prefix)?).ok()
+}
+
+impl RenameLog {
+    async fn load(client: &Client, root: &RemotePath, time: UnixTime) -> Result<Self, Error> {
+        let mut renames = client.list_renames(&root.volume, time).await?;
+        renames.retain(|rename| rename.is_directory || rename.created <= time);
+        let mut indexes_by_destination = BTreeMap::<_, Vec<_>>::new();
+        for (index, rename) in renames.iter().enumerate() {
+            indexes_by_destination.entry(rename.destination.clone()).or_default().push(index);
+        }
+        Ok(Self { renames, indexes_by_destination })
+    }
+
+    /// Returns the disjoint trees that contain every later path of an entry below `root`, and the
+    /// number of renames that concern them.
+    fn find_trees(&self, root: &VolumePath) -> (Vec<VolumePath>, usize) {
+        let (mut trees, mut rename_count) = (BTreeSet::from([root.clone()]), 0);
+        let is_covered =
+            |trees: &BTreeSet<_>, path| iterate_ancestors(path).any(|it| trees.contains(&it));
+        let list_below = |trees: &BTreeSet<VolumePath>, path: &VolumePath| {
+            let similar =
+                trees.range(path..).take_while(|it| it.as_str().starts_with(path.as_str()));
+            Vec::from_iter(similar.filter(|it| it.strip_prefix(path).is_some()).cloned())
+        };
+        for RenameRecord { source, destination, .. } in &self.renames {
+            if is_covered(&trees, source) {
+                trees.insert(destination.clone());
+            } else {
+                let moved = list_below(&trees, source);
+                trees.extend(moved.iter().filter_map(|it| join_relative(destination, it, source)));
+            }
+            let is_concerned =
+                is_covered(&trees, destination) || !list_below(&trees, destination).is_empty();
+            rename_count += usize::from(is_concerned);
+        }
+        let is_outermost = |path: &&VolumePath| {
+            !iterate_ancestors(path).skip(1).any(|ancestor| trees.contains(&ancestor))
+        };
+        (trees.iter().filter(is_outermost).cloned().collect(), rename_count)
+    }
+
+    /// Returns the path of `candidate` before all renames, and whether one has moved the entry itself.
+    fn find_original_path(&self, candidate: &Candidate) -> (VolumePath, bool) {
+        let (mut path, mut is_renamed) = (candidate.path.clone(), false);
+        let mut end = self.renames.partition_point(|rename| rename.get_order() < candidate.order);
+        loop {
+            let find_last_rename = |ancestor: VolumePath| {
+                let indexes = self.indexes_by_destination.get(&ancestor)?;
+                let index = *indexes[..indexes.partition_point(|&it| it < end)].last()?;
+                (ancestor != path || self.renames[index].node_id == candidate.entry.node_id())
+                    .then_some(index)
+            };
+            let Some(index) = iterate_ancestors(&path).filter_map(find_last_rename).max() else {
+                return (path, is_renamed);
+            };
+            let RenameRecord { source, destination, .. } = &self.renames[index];
+            is_renamed |= path == *destination;
+            (path, end) = (join_relative(source, &path, destination).unwrap_or(path), index);
+        }
+    }
+}
+
+/// Lists the current entries at and below `root`, and then the retired ones. A version that is
+/// retired meanwhile is in at least one of the two.
+async fn list_tree(client: &Client, root: RemotePath) -> Result<(Tree, Vec<RetiredEntry>), Error> {
+    let mut current = Tree::new();
+    if let Some(entry) = find_entry(client, &root).await? {
+        if entry.is_directory() {
+            current =
+                client.list(&root, true).map_ok(|it| (it.path, it.entry)).try_collect().await?;
+        }
+        current.insert(root.path.clone(), entry);
+    }
+    Ok((current, client.list_retired_entries(&root).try_collect().await?))
+}
+
+impl PastTree {
+    /// Loads the tree `root`, which can also be one file, as of `time`.
+    pub async fn load(client: &Client, root: &RemotePath, time: UnixTime) -> Result<Self, Error> {
+        let mut renames = RenameLog::load(client, root, time).await?;
+        for _ in 0..MAX_LISTING_ATTEMPTS {
+            let (paths, rename_count) = renames.find_trees(&root.path);
+            let listings = stream::iter(paths).map(|path| list_tree(client, root.with_path(path)));
+            let listings = listings.buffer_unordered(MAX_CONCURRENT_REQUESTS).try_collect().await?;
+            renames = RenameLog::load(client, root, time).await?;
+            if renames.find_trees(&root.path).1 == rename_count {
+                let info = client.get_volume_info(&root.volume).await?;
+                let discarded_until = if info.retention.is_zero() {
+                    Some(info.changed)
+                } else {
+                    info.discarded_until
+                };
+                let discarded_until = discarded_until.filter(|&until| until > time);
+                return Ok(Self {
+                    discarded_until,
+                    ..Self::build(&root.path, time, listings, &renames)
+                });
+            }
+        }
+        Err(Error::Unavailable(format!(
+            "entries of {root} were renamed during each of its listings"
+        )))
+    }
+
+    fn build(
+        root: &VolumePath,
+        time: UnixTime,
+        listings: Vec<(Tree, Vec<RetiredEntry>)>,
+        renames: &RenameLog,
+    ) -> Self {
+        let (mut current, mut candidates) = (Tree::new(), BTreeMap::<VersionId, _>::new());
+        for (entries, retired_entries) in listings {
+            for (path, entry) in entries {
+                if path.strip_prefix(root).is_some() {
+                    current.insert(path.clone(), entry.clone());
+                }
+                let candidate = Candidate { path, entry, order: CURRENT_ORDER, is_marker: false };
+                candidates.insert(candidate.entry.version, candidate);
+            }
+            for retired in retired_entries.into_iter().filter(|it| it.retirement.time > time) {
+                let (order, RetiredEntry { entry, retirement, .. }) =
+                    (retired.get_order(), retired);
+                let (path, is_marker) = (retirement.path, retirement.is_marker);
+                candidates.insert(entry.version, Candidate { path, entry, order, is_marker });
+            }
+        }
+        let mut candidates = Vec::from_iter(candidates.into_values());
+        candidates.retain(|it| it.entry.get_first_commit_time() <= time || it.path.is_root());
+        // Without its record, a rename leaves two candidates for one path. The earlier one was there.
+        candidates.sort_by_key(|candidate| candidate.order);
+        let (mut entries, mut markers, mut unretained) = (Tree::new(), Tree::new(), Tree::new());
+        let mut uncertain_paths = BTreeSet::new();
+        for candidate in candidates {
+            let (path, is_renamed) = renames.find_original_path(&candidate);
+            let Candidate { mut entry, is_marker, .. } = candidate;
+            if path.strip_prefix(root).is_none() {
+                continue;
+            }
+            if entry.created > time && !path.is_root() {
+                unretained.insert(path, entry);
+            } else if is_marker {
+                markers.insert(path, entry);
+            } else {
+                let moved = if entry.is_directory() {
+                    entry.moved()
+                } else {
+                    Some(entry.content_changed())
+                };
+                if moved > Some(time) && !is_renamed {
+                    uncertain_paths.insert(path.clone());
+                }
+                omit_later_marker(&mut entry, time);
+                entries.entry(path).or_insert(entry);
+            }
+        }
+        merge_markers(&mut entries, markers, |removal| removal > time);
+        Self { entries, current, unretained, uncertain_paths, discarded_until: None, time }
+    }
+
+    /// Returns an error for each way in which [`Self::entries`] may differ from the real tree `root`.
+    pub fn list_gaps(&self, root: &RemotePath) -> Vec<anyhow::Error> {
+        let time = format_exact_time(self.time);
+        let unretained = self.unretained.iter().map(|(path, entry)| {
+            let path = root.with_path(path.clone());
+            let cause = format!(
+                "the file was open for writing at {time}, and that content is not retained; \
+                 for its next version: heronfs restore {} --at {}",
+                quote_path(&path),
+                format_exact_time(entry.created)
+            );
+            build_not_retained_error(&path, cause)
+        });
+        let uncertain = self.uncertain_paths.iter().map(|path| {
+            let cause = format!(
+                "the entry got its path or its metadata after {time}, and the earlier one is unknown"
+            );
+            build_not_retained_error(&root.with_path(path.clone()), cause)
+        });
+        let discarded = self.discarded_until.map(|until| build_incomplete_error(root, until));
+        unretained.chain(uncertain).chain(discarded).collect()
+    }
+}

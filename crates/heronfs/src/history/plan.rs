@@ -1,0 +1,207 @@
+//! The changes that give a tree its earlier entries.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use heronfs_client::{Error, has_same_content};
+use heronfs_proto::index::{Entry, IndexError, UnixTime, VersionId};
+use heronfs_proto::path::{RemotePath, VolumePath};
+
+use super::journals::get_database_path;
+use super::{Tree, format_exact_time, iterate_ancestors, quote_path};
+use crate::output::{escape_text, print_message};
+
+/// What happens to a current entry that differs from the earlier tree.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Policy {
+    /// It stays.
+    Keep,
+    /// A file is replaced if the earlier tree has its path.
+    Replace,
+    /// It is replaced or removed.
+    Mirror,
+}
+
+/// An entry to write.
+pub(super) struct Write {
+    pub entry: Entry,
+    /// The current version at its path, unless that is removed first.
+    pub replaced: Option<VersionId>,
+}
+
+/// The changes, in the order of the fields.
+pub struct Plan {
+    pub(super) root: RemotePath,
+    pub(super) time: UnixTime,
+    /// Current entries that prevent a write, or that must not exist beside one.
+    pub(super) obstacles: Tree,
+    pub(super) writes: BTreeMap<VolumePath, Write>,
+    /// Current entries that the earlier tree lacks.
+    pub(super) surplus: Tree,
+    /// The number of files and links that need no write, or that a later file hides.
+    pub(super) skipped_count: usize,
+    /// The number of files and links that stay although the earlier tree lacks them.
+    pub kept_count: usize,
+    /// What cannot be restored. The command reports these, restores the rest, and fails.
+    pub errors: Vec<anyhow::Error>,
+}
+
+/// Returns whether two files or links have the same bytes.
+pub(super) fn is_identical(left: &Entry, right: &Entry) -> bool {
+    has_same_content(left, right)
+        || left.blake3.is_some() && (left.blake3, left.size) == (right.blake3, right.size)
+}
+
+fn has_same_attributes(left: &Entry, right: &Entry) -> bool {
+    (left.mode, left.modified, &left.etag, left.metadata.to_attribute())
+        == (right.mode, right.modified, &right.etag, right.metadata.to_attribute())
+}
+
+impl Plan {
+    /// Compares the `earlier` entries of `root`, as of `time`, with the `current` ones. With
+    /// [`Policy::Keep`], `current` needs only the paths of `earlier` and of their databases.
+    pub fn new(
+        root: &RemotePath,
+        time: UnixTime,
+        earlier: &Tree,
+        current: &Tree,
+        policy: Policy,
+    ) -> Self {
+        let mut plan = Self {
+            root: root.clone(),
+            time,
+            obstacles: Tree::new(),
+            writes: BTreeMap::new(),
+            surplus: Tree::new(),
+            skipped_count: 0,
+            kept_count: 0,
+            errors: Vec::new(),
+        };
+        for (path, entry) in earlier {
+            if policy == Policy::Keep && has_other_database(path, entry, earlier, current) {
+                print_omitted_journal(&root.with_path(path.clone()), time);
+            } else if plan.is_below_written_file(path) {
+                plan.skipped_count += usize::from(!entry.is_directory());
+            } else {
+                plan.add_entry(path, entry, current.get(path), policy);
+            }
+        }
+        if policy != Policy::Keep {
+            for (path, entry) in current.iter().filter(|(path, _)| !earlier.contains_key(path)) {
+                plan.add_later_entry(path, entry, earlier, policy);
+            }
+            plan.remove_databases_first(current);
+        }
+        plan
+    }
+
+    fn is_below_written_file(&self, path: &VolumePath) -> bool {
+        let mut ancestors = iterate_ancestors(path).skip(1);
+        ancestors.any(|it| self.writes.get(&it).is_some_and(|write| !write.entry.is_directory()))
+    }
+
+    fn add_entry(
+        &mut self,
+        path: &VolumePath,
+        entry: &Entry,
+        current: Option<&Entry>,
+        policy: Policy,
+    ) {
+        let mut replaced = current.map(|current| current.version);
+        if let Some(current) = current {
+            match (entry.is_directory(), current.is_directory(), policy) {
+                (true, true, _) if entry.is_plain_directory() || !current.is_plain_directory() => {
+                    return;
+                }
+                // The directory lacks its S3 marker.
+                (true, true, _) => {}
+                (false, false, _)
+                    if is_identical(entry, current)
+                        && (policy == Policy::Keep || has_same_attributes(entry, current)) =>
+                {
+                    return self.skipped_count += 1;
+                }
+                (_, _, Policy::Keep) | (false, true, Policy::Replace) => {
+                    return self.errors.push(self.build_conflict_error(path, entry, current));
+                }
+                (false, false, _) => {}
+                _ => {
+                    self.obstacles.insert(path.clone(), current.clone());
+                    replaced = None;
+                }
+            }
+        }
+        self.writes.insert(path.clone(), Write { entry: entry.clone(), replaced });
+    }
+
+    fn add_later_entry(
+        &mut self,
+        path: &VolumePath,
+        entry: &Entry,
+        earlier: &Tree,
+        policy: Policy,
+    ) {
+        // A later journal would apply its transactions to the earlier database.
+        let is_journal = get_database_path(path, entry)
+            .is_some_and(|database| earlier.get(&database).is_some_and(Entry::is_file));
+        if is_journal || self.is_below_written_file(path) {
+            self.obstacles.insert(path.clone(), entry.clone());
+        } else if policy == Policy::Mirror {
+            self.surplus.insert(path.clone(), entry.clone());
+        } else {
+            self.kept_count += usize::from(!entry.is_directory());
+        }
+    }
+
+    /// Removes each database that changes together with a journal, so that no program opens one with
+    /// the journal of the other state, also if the command is interrupted.
+    fn remove_databases_first(&mut self, current: &Tree) {
+        let written = self.writes.iter().map(|(path, write)| (path, &write.entry));
+        let journals = written.chain(&self.obstacles);
+        let databases = journals.filter_map(|(path, entry)| get_database_path(path, entry));
+        for path in BTreeSet::from_iter(databases) {
+            if let Some(write) = self.writes.get_mut(&path).filter(|it| it.entry.is_file())
+                && write.replaced.take().is_some()
+            {
+                self.obstacles.insert(path.clone(), current[&path].clone());
+            }
+        }
+    }
+
+    fn build_conflict_error(
+        &self,
+        path: &VolumePath,
+        entry: &Entry,
+        current: &Entry,
+    ) -> anyhow::Error {
+        let path = self.root.with_path(path.clone());
+        let cause = match (entry.is_directory(), current.is_directory()) {
+            (true, _) => "cannot restore a directory where a file is".to_owned(),
+            (_, true) => "cannot restore a file where a directory is".to_owned(),
+            _ => format!(
+                "keeping a file with other content; to replace it: heronfs restore {} --at {}",
+                quote_path(&path),
+                format_exact_time(self.time.max(entry.created))
+            ),
+        };
+        anyhow::Error::from(Error::from(IndexError::AlreadyExists(path.to_string()))).context(cause)
+    }
+}
+
+/// Returns whether `entry` is a journal whose database exists with other content than in `earlier`.
+fn has_other_database(path: &VolumePath, entry: &Entry, earlier: &Tree, current: &Tree) -> bool {
+    let Some(database) = get_database_path(path, entry) else { return false };
+    !current.contains_key(path)
+        && current.get(&database).is_some_and(|current| {
+            current.is_file() && earlier.get(&database).is_none_or(|it| !is_identical(it, current))
+        })
+}
+
+/// Prints that the journal at `path`, which existed at `time`, is not restored.
+pub fn print_omitted_journal(path: &RemotePath, time: UnixTime) {
+    print_message(escape_text(&format!(
+        "omitting a SQLite journal that could undo later transactions; \
+         to restore it: heronfs undelete {} --at {}",
+        quote_path(path),
+        format_exact_time(time)
+    )));
+}

@@ -1,0 +1,286 @@
+//! Applies a [`Plan`]. Each write and each removal is conditional on the entry that the plan has seen,
+//! and the index retains whatever it replaces.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::{StreamExt, stream};
+use heronfs_client::{Client, Error, ErrorKind, WriteOptions};
+use heronfs_proto::index::{Attributes, Condition, Entry, IndexError, RemoveMode, VersionId};
+use heronfs_proto::path::{RemotePath, VolumePath};
+use serde_json::json;
+
+use super::journals::get_database_path;
+use super::plan::{Write, is_identical};
+use super::{MAX_CONCURRENT_REQUESTS, Plan, Tree, find_entry, format_exact_time};
+use crate::context::Context;
+use crate::exit::print_error;
+use crate::output::{describe_entry, escape_text, print_message};
+use crate::transfer::{ItemOutcome, TransferSummary, isolate_unavailable_file};
+
+/// The mode of a directory that the index creates as a missing parent.
+const DEFAULT_DIRECTORY_MODE: u32 = 0o755;
+
+/// Groups `items` by the depth of their paths, outermost first.
+fn group_by_depth<'a, T>(
+    items: impl IntoIterator<Item = (&'a VolumePath, T)>,
+) -> Vec<Vec<(&'a VolumePath, T)>> {
+    let mut levels = BTreeMap::<usize, Vec<_>>::new();
+    for (path, item) in items {
+        levels.entry(path.names().count()).or_default().push((path, item));
+    }
+    levels.into_values().collect()
+}
+
+impl Plan {
+    /// Lists the changes, with their kinds if `shows_actions`. Fails if the plan has errors.
+    pub fn print_changes(mut self, context: &Context, shows_actions: bool) -> anyhow::Result<()> {
+        let removals = self.obstacles.iter().chain(&self.surplus);
+        let mut changes =
+            BTreeMap::from_iter(removals.map(|(path, entry)| (path, ("remove", entry))));
+        for (path, Write { entry, replaced }) in &self.writes {
+            let exists = replaced.is_some() || changes.contains_key(path);
+            changes.insert(path, (if exists { "replace" } else { "create" }, entry));
+        }
+        let mut output = context.open_output();
+        for (path, (action, entry)) in changes {
+            let path = self.root.with_path(path.clone());
+            let mut record = describe_entry(&path, entry);
+            (record["action"], record["time"]) =
+                (action.into(), format_exact_time(self.time).into());
+            let text = if shows_actions { format!("{action:7} {path}") } else { path.to_string() };
+            output.write_record(&record, escape_text(&text))?;
+        }
+        output.finish()?;
+        let last_error = self.errors.pop();
+        self.errors.iter().for_each(print_error);
+        last_error.map_or(Ok(()), Err)
+    }
+
+    /// Makes the changes, and prints the totals. Fails if any entry is not restored.
+    pub async fn apply_changes(mut self, client: &Client, context: &Context) -> anyhow::Result<()> {
+        let mut summary = TransferSummary::default();
+        summary.add_all(stream::iter(self.errors.drain(..).map(Err))).await?;
+        summary
+            .add_all(stream::repeat(ItemOutcome::Skipped).take(self.skipped_count).map(Ok))
+            .await?;
+        let run = Restoration { client, plan: &self, state: RefCell::default() };
+        run.remove_entries(&self.obstacles, &mut summary).await?;
+        run.write_entries(&mut summary).await?;
+        // A later entry can be the only current copy of a file that was moved and did not return.
+        if run.state.borrow().failed_paths.is_empty() {
+            run.remove_entries(&self.surplus, &mut summary).await?;
+        }
+        let removed_count = run.state.borrow().removed_count;
+        let time = format_exact_time(self.time);
+        let fields =
+            json!({"time": time, "removed_count": removed_count, "kept_count": self.kept_count});
+        summary.report_with_fields(context, fields)
+    }
+}
+
+struct Restoration<'a> {
+    client: &'a Client,
+    plan: &'a Plan,
+    state: RefCell<RestorationState>,
+}
+
+#[derive(Default)]
+struct RestorationState {
+    /// The paths whose change has failed, and the databases of those that are journals.
+    failed_paths: BTreeSet<VolumePath>,
+    created_directories: BTreeMap<VolumePath, VersionId>,
+    /// The number of removed files and links whose paths get no other entry.
+    removed_count: usize,
+}
+
+impl Restoration<'_> {
+    /// Runs `change` for each of `items` concurrently, except for a path that has already failed.
+    async fn change_all(
+        &self,
+        mut items: Items<'_>,
+        summary: &mut TransferSummary,
+        change: impl AsyncFn(&RemotePath, &Entry) -> Result<ItemOutcome, Error>,
+    ) -> anyhow::Result<()> {
+        for (path, _) in
+            items.extract_if(.., |(path, _)| self.state.borrow().failed_paths.contains(path))
+        {
+            print_message(escape_text(&format!(
+                "omitting {}, because an earlier change of it or of its SQLite journal has failed",
+                self.plan.root.with_path(path.clone())
+            )));
+        }
+        let results = stream::iter(items).map(async |(path, entry)| {
+            let remote = self.plan.root.with_path(path.clone());
+            let error = match change(&remote, entry).await {
+                Ok(outcome) => return Ok(outcome),
+                Err(error) => {
+                    let probe = self.client.check_writable(&remote.volume);
+                    isolate_unavailable_file(error.into(), probe).await
+                }
+            };
+            let failed_paths = &mut self.state.borrow_mut().failed_paths;
+            failed_paths.insert(path.clone());
+            failed_paths.extend(get_database_path(path, entry));
+            Err(error.context(format!("cannot restore {remote}")))
+        });
+        summary.add_all(results.buffer_unordered(MAX_CONCURRENT_REQUESTS)).await
+    }
+
+    /// Removes the deepest entries first, and a database before its journals.
+    async fn remove_entries(
+        &self,
+        entries: &Tree,
+        summary: &mut TransferSummary,
+    ) -> anyhow::Result<()> {
+        let remove_entry = async |path: &RemotePath, entry: &Entry| {
+            let mode =
+                if entry.is_directory() { RemoveMode::EmptyDirectory } else { RemoveMode::File };
+            self.client.remove(path, mode, Condition::Version(entry.version)).await?;
+            let is_counted = !entry.is_directory() && !self.plan.writes.contains_key(&path.path);
+            self.state.borrow_mut().removed_count += usize::from(is_counted);
+            Ok(ItemOutcome::Directory)
+        };
+        for level in group_by_depth(entries).into_iter().rev() {
+            let (journals, others) = partition_journals(level);
+            self.change_all(others, summary, &remove_entry).await?;
+            self.change_all(self.omit_orphans(journals), summary, &remove_entry).await?;
+        }
+        Ok(())
+    }
+
+    /// Omits the `journals` of databases that could not be removed, which keep their own.
+    fn omit_orphans<'a>(&self, mut journals: Items<'a>) -> Items<'a> {
+        let failed_paths = &self.state.borrow().failed_paths;
+        journals.retain(|(path, entry)| {
+            get_database_path(path, entry).is_none_or(|database| !failed_paths.contains(&database))
+        });
+        journals
+    }
+
+    async fn write_entries(&self, summary: &mut TransferSummary) -> anyhow::Result<()> {
+        let writes = self.plan.writes.iter().map(|(path, write)| (path, &write.entry));
+        let (directories, files): (Vec<_>, Vec<_>) = writes.partition(|(_, it)| it.is_directory());
+        let levels = group_by_depth(directories);
+        // No file is exposed in a directory with other permissions, also after an interruption.
+        for mut level in levels.clone() {
+            level.retain(|(_, it)| !(it.is_implicit() && it.mode == DEFAULT_DIRECTORY_MODE));
+            self.change_all(level, summary, async |path, it| self.create_directory(path, it).await)
+                .await?;
+        }
+        // A program that opened a database without its journal would lose or corrupt transactions.
+        let (journals, others) = partition_journals(files);
+        for files in [self.omit_orphans(journals), others] {
+            self.change_all(files, summary, async |path, it| self.write_file(path, it).await)
+                .await?;
+        }
+        // A new child changes the modification time of its directory.
+        for mut level in levels.into_iter().rev() {
+            level.retain(|(path, _)| !self.state.borrow().failed_paths.contains(path));
+            self.change_all(level, summary, async |path, it| self.finish_directory(path, it).await)
+                .await?;
+        }
+        Ok(())
+    }
+
+    async fn write_file(&self, path: &RemotePath, entry: &Entry) -> Result<ItemOutcome, Error> {
+        let condition =
+            self.plan.writes[&path.path].replaced.map_or(Condition::Absent, Condition::Version);
+        match copy_version(self.client, entry.version, path, condition).await {
+            // Another run may have restored it meanwhile.
+            Err(error) if error.kind() == ErrorKind::Conflict => {
+                let current = find_entry(self.client, path).await?;
+                current
+                    .filter(|it| is_identical(it, entry))
+                    .map(|_| ItemOutcome::Skipped)
+                    .ok_or(error)
+            }
+            result => Ok(ItemOutcome::from_entry(&result?)),
+        }
+    }
+
+    /// Creates the directory `entry`. One that exists only gets its S3 marker.
+    async fn create_directory(
+        &self,
+        path: &RemotePath,
+        entry: &Entry,
+    ) -> Result<ItemOutcome, Error> {
+        let mut options = WriteOptions { condition: Condition::Absent, ..WriteOptions::default() };
+        options.attributes = get_attributes(entry);
+        if let Some(version) = self.plan.writes[&path.path].replaced {
+            options.condition = Condition::Version(version);
+            (options.attributes.mode, options.attributes.modified) = (None, None);
+            return self
+                .client
+                .create_directory(path, options)
+                .await
+                .map(|_| ItemOutcome::Directory);
+        }
+        let result = match self.client.create_directory(path, options.clone()).await {
+            Err(error @ Error::Index(IndexError::AlreadyExists(_))) => {
+                match find_entry(self.client, path)
+                    .await?
+                    .filter(Entry::is_directory)
+                    .ok_or(error)?
+                {
+                    // A job or another run has created it as a parent.
+                    current if current.is_implicit() => {
+                        options.condition = Condition::Version(current.version);
+                        self.client.create_directory(path, options).await
+                    }
+                    _ => return Ok(ItemOutcome::Directory),
+                }
+            }
+            result => result,
+        };
+        self.state.borrow_mut().created_directories.insert(path.path.clone(), result?.version);
+        Ok(ItemOutcome::Directory)
+    }
+
+    /// Sets the modification time of a directory that this run has created, also as a parent.
+    async fn finish_directory(
+        &self,
+        path: &RemotePath,
+        entry: &Entry,
+    ) -> Result<ItemOutcome, Error> {
+        let mut version = self.state.borrow().created_directories.get(&path.path).copied();
+        if version.is_none() && entry.is_implicit() {
+            let Some(current) = find_entry(self.client, path).await?.filter(Entry::is_directory)
+            else {
+                return self.create_directory(path, entry).await;
+            };
+            version = current.is_implicit().then_some(current.version);
+        }
+        if let Some(version) = version {
+            let attributes = Attributes { modified: Some(entry.modified), ..Attributes::default() };
+            self.client.set_attributes(path, Condition::Version(version), attributes).await?;
+        }
+        Ok(ItemOutcome::Directory)
+    }
+}
+
+type Items<'a> = Vec<(&'a VolumePath, &'a Entry)>;
+
+/// Returns the journals among `items`, and the others.
+fn partition_journals(items: Items<'_>) -> (Items<'_>, Items<'_>) {
+    items.into_iter().partition(|(path, entry)| get_database_path(path, entry).is_some())
+}
+
+fn get_attributes(entry: &Entry) -> Attributes {
+    Attributes {
+        mode: Some(entry.mode),
+        modified: Some(entry.modified),
+        metadata: Some(entry.metadata.to_attribute()),
+    }
+}
+
+/// Makes a copy of the current or retained `version`, whatever its path is, current at `path`.
+pub async fn copy_version(
+    client: &Client,
+    version: VersionId,
+    path: &RemotePath,
+    condition: Condition,
+) -> Result<Entry, Error> {
+    let options = WriteOptions { condition, ..WriteOptions::default() };
+    client.copy(&path.with_path(VolumePath::ROOT), Some(version), path, options).await
+}

@@ -1,0 +1,77 @@
+# Undoing removals and changes
+
+## The problem
+
+Release 0.2.0 stored the directory of an `rm -r` with each removal, but not the command. `undelete -r` inferred commands from pauses of 1 and 10 s,
+from restored contents and from a program's own cleanup. Each rule repaired one history and misjudged another, always with exit code 0:
+
+| history | result in 0.2.0 |
+|---|---|
+| `rm -r` is interrupted, some files are written anew, and it is repeated | The old contents returned. |
+| One file is restored between the two commands | 3,954 of 6,000 files returned. |
+| A job rewrites the last removed file 11 s into one command | 1 of 21 files returned. |
+| A job commits a file during an `rm -r` through a mount | Only the later removals were undone. |
+| A file was truncated, and `--at` names a time before that | "Restoring ... as of", and the file stayed empty. |
+
+The first two have the same times as the third, and need the opposite answer, so no rule on times can be right.
+
+## Which removal
+
+| option | verdict |
+|---|---|
+| More rules on times | Three were built for 0.2.0. See above. |
+| Always require `--at` | Exact, but the commonest case, one mistaken `rm -r`, would first need a search for its time. |
+| A command ID, and undo the last command | An interrupted command and its repeat have two IDs, so part of the tree would be missing. |
+| A process ID from the mount | `xargs rm` is many processes, and it does not say which of two overlapping ones the user means. |
+| A command ID, and join the commands with one root node | **Chosen.** At each path the first removal within a command wins, because later ones are the stubs of a running job. Between commands the last wins. |
+
+Removals without an ID keep one rule, the pause of 10 s. It also joins neighboring commands, because a shell loop of `heronfs rm -r` is one mistake.
+If an entry was written in mid-sequence, the command refuses and prints each possible start. The cleanup rule is deleted, so a temporary file that
+was removed less than 10 s before a mount's `rm -r` returns with the tree. `cp -r` followed by `rm -r` has the same times, and there every file must return.
+A surplus file is the cheaper error.
+
+Two histories look ambiguous and are not. A file that is restored and removed again has one content. A first removal whose path a rename has filled again
+is a replacement, and disk format 2 recorded every replacement so.
+
+Exit code 0 now means that every selected entry is back. A path that has other content gives 7, where 0.2.0 counted it as skipped.
+
+## The tree at a time
+
+Retained versions have only their last path. A `restore -r --at` from them alone is wrong after the commonest edit of all, `mv file file~` and a new `file`,
+and after any `mv` of a directory.
+
+| option | verdict |
+|---|---|
+| Report entries whose `ctime` is after the time | Finds what was moved within or into the tree, but nothing that left it. Kept for renames before level 3. |
+| Retain the source of a rename like a removal | A directory would need a record for each descendant. |
+| One record for each rename, by time | **Chosen.** One more key for each rename, for the retention. The client follows the renames forwards to find the trees to list, and backwards from each version to its earlier path. |
+
+The records are keyed by time, not by path, because a rename of any ancestor matters, and so does one at a later location. The cost is that `--at` reads
+all renames of the volume since that time, twice: the second pass detects a rename during the listing.
+
+Files that were created later stay unless `--delete` is given, as with rsync. SQLite journals are the exception, because a later one corrupts the
+restored database. Modes and modification times have no versions; the index knows when those of a file last changed, so `restore` reports such a file.
+
+A volume whose retention was 0 for a while had no record of that, and `--delete` would have taken its replaced files for later ones. From level 3
+a change without retention counts as a discard.
+
+## Directory markers
+
+The delete of an S3 marker used to leave its time and metadata in the directory, so a directory that stayed, or that `mkdir` had made, lost it. It is now
+a retained directory record with its own version and the directory's node. A flag marks it instead of a new cause, which a client of 0.2.0 could not decode.
+
+## Implicit commits
+
+A mount commits an open file at each unlock, and whenever a child process closes its copy of the descriptor. Each version was retained: a job that wrote
+32 MiB in 256 parts stored 105 MB, and one with a mapping of 16 MiB died at a quota of 64 MiB.
+
+| option | verdict |
+|---|---|
+| Destroy the replaced version at once | Ends the running reads of other hosts. |
+| Readers take a hold when they notice the replacement | Needs write access and a log entry for each reader, and a paused reader is too late. |
+| Discard such versions first under a quota | Again ends running reads, and without a quota they stay for 7 days. |
+| The request says "do not retain what I replace" | Any writer could erase any version for good. |
+| Mark the version; keep it for 1 hour, unlisted and uncharged | **Chosen.** One hour is what a full quota guarantees to every reader. The mark is a hash of the open file's ID, so a reader of the entry cannot use it. |
+
+The cost is disk space outside the quota: at most what the volume's mounts upload in one hour. A time between two superseded versions has no content,
+so the next version records the first of their times, and `restore --at` reports that file instead of taking it for a later one.

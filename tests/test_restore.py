@@ -1,0 +1,157 @@
+"""`restore -r --at`, and what `undelete -r --at` says of the files that it leaves."""
+
+import json
+import sqlite3
+import subprocess
+from contextlib import closing
+from datetime import UTC, datetime
+
+import pytest
+
+from local_cluster import BINARY, TIMEOUT_S
+from s3_helpers import BUCKET
+
+
+def get_time() -> str:
+    return datetime.now(UTC).isoformat()
+
+
+def read_tree(directory) -> dict[str, bytes]:
+    lines = directory.cluster.run("ls", "-R", "--json", directory.remote_path).stdout.splitlines()
+    paths = [entry["path"] for entry in map(json.loads, lines) if entry["type"] == "file"]
+    names = [path.removeprefix(f"{directory.remote_path}/") for path in paths]
+    return {name: directory.read_remote(name) for name in names}
+
+
+def run_restore(directory, time, *options, command="restore"):
+    arguments = (command, "-r", directory.remote_path, "--at", time, *options)
+    return directory.cluster.run(*arguments, check=False)
+
+
+def test_undelete_at_a_time_fails_for_a_changed_file_and_restores_the_rest(directory):
+    for name in "changed", "removed":
+        (directory / name).write_bytes(b"good")
+    time = get_time()
+    (directory / "changed").write_bytes(b"")
+    (directory / "removed").unlink()
+    result = run_restore(directory, time, command="undelete")
+    assert result.returncode == 7
+    assert f"heronfs restore '{directory.remote_path}/changed' --at" in result.stderr.decode()
+    assert read_tree(directory) == {"changed": b"", "removed": b"good"}
+
+
+def test_restore_undoes_changes_and_can_itself_be_undone(cluster, directory, prefix):
+    earlier = {name: name.encode() for name in ["changed", "d/moved", "removed", "same", "saved"]}
+    for name, content in earlier.items():
+        directory.write_remote(name, content)
+    time = get_time()
+    (directory / "changed").write_bytes(b"")
+    (directory / "removed").unlink()
+    (directory / "saved").rename(directory / "saved~")
+    (directory / "saved").write_bytes(b"edited")
+    cluster.run("mv", f"{directory.remote_path}/d", f"/data/{prefix}-outside")
+    cluster.run("put", "-", f"/data/{prefix}-outside/moved", input=b"edited")
+    later, later_time = read_tree(directory), get_time()
+
+    records = map(
+        json.loads, run_restore(directory, time, "--dry-run", "--json").stdout.splitlines()
+    )
+    actions = {it["path"].removeprefix(f"{directory.remote_path}/"): it["action"] for it in records}
+    created = dict.fromkeys(["d", "d/moved", "removed"], "create")
+    assert actions == created | dict.fromkeys(["changed", "saved"], "replace")
+    assert read_tree(directory) == later
+
+    for expected_count in 4, 0:
+        result = run_restore(directory, time, "--json")
+        summary = json.loads(result.stdout)
+        assert (result.returncode, summary["written_count"]) == (0, expected_count)
+        assert summary["kept_count"] == 1
+        assert read_tree(directory) == earlier | {"saved~": b"saved"}
+    assert run_restore(directory, later_time, "--delete").returncode == 0
+    assert read_tree(directory) == later
+
+
+def test_restore_of_one_file_selects_its_version_by_time(directory):
+    directory.write_remote("file", b"first")
+    time = get_time()
+    for content in b"second", b"third":
+        directory.write_remote("file", content)
+    directory.run("restore", "file", "--at", time)
+    assert directory.read_remote("file") == b"first"
+    result = directory.cluster.run("restore", directory.remote_path, "--at", time, check=False)
+    assert result.returncode == 2
+
+
+def test_restore_reports_what_it_cannot_restore(directory):
+    for name in "changed", "now-a-directory", "opened":
+        directory.write_remote(name, b"good")
+    time = get_time()
+    directory.write_remote("changed", b"bad")
+    (directory / "opened").chmod(0o666)
+    (directory / "now-a-directory").unlink()
+    directory.write_remote("now-a-directory/new", b"new")
+    for options in ["--dry-run"], []:
+        result = run_restore(directory, time, *options)
+        conflict, mode = (line for line in result.stderr.splitlines() if b"/data/" in line)
+        assert (result.returncode, b"/now-a-directory" in conflict) == (3, True)
+        assert b"/opened" in mode
+    assert read_tree(directory) == {
+        "changed": b"good",
+        "now-a-directory/new": b"new",
+        "opened": b"good",
+    }
+
+
+@pytest.mark.parametrize("is_raised", [False, True])
+def test_restore_removes_nothing_if_the_earlier_tree_is_not_retained(cluster, prefix, is_raised):
+    cluster.run("volume", "create", prefix)
+    cluster.run("volume", "retention", prefix, "0s")
+    cluster.run("put", "-", f"/{prefix}/file", input=b"first")
+    time = get_time()
+    cluster.run("put", "-", f"/{prefix}/file", input=b"second")
+    if is_raised:
+        cluster.run("volume", "retention", prefix, "1h")
+    result = cluster.run("restore", "-r", f"/{prefix}", "--at", time, "--delete", check=False)
+    assert (result.returncode, b"may be incomplete" in result.stderr) == (3, True)
+    assert cluster.run("cat", f"/{prefix}/file").stdout == b"second"
+
+
+def test_restored_database_gets_no_later_write_ahead_log(directory, tmp_path):
+    def run_statement(statement):
+        with closing(sqlite3.connect(tmp_path / "db", isolation_level=None)) as connection:
+            connection.execute("pragma journal_mode = wal")
+            connection.execute(statement)
+            directory.cluster.run("put", "-r", tmp_path, directory.remote_path)
+
+    run_statement("create table sample (value)")
+    directory.cluster.run("put", tmp_path / "db", f"{directory.remote_path}/")
+    for name in "db-wal", "db-shm":
+        directory.run("rm", name)
+    time = get_time()
+    run_statement("drop table sample")
+    assert run_restore(directory, time).returncode == 0
+    assert list(read_tree(directory)) == ["db"]
+    with closing(sqlite3.connect(directory / "db")) as connection:
+        assert connection.execute("select count(*) from sample").fetchone() == (0,)
+
+
+def test_restore_returns_a_marker_that_was_deleted_and_keeps_the_objects(s3, directory, prefix):
+    s3.put_object(Bucket=BUCKET, Key=f"{prefix}/d/", Metadata={"run": "17"})
+    s3.put_object(Bucket=BUCKET, Key=f"{prefix}/d/file", Body=b"content")
+    time = get_time()
+    s3.delete_object(Bucket=BUCKET, Key=f"{prefix}/d/")
+    assert run_restore(directory, time).returncode == 0
+    assert s3.head_object(Bucket=BUCKET, Key=f"{prefix}/d/")["Metadata"]["run"] == "17"
+
+
+def test_concurrent_restorations_both_succeed(cluster, directory, tmp_path):
+    for index in range(100):
+        (tmp_path / str(index)).mkdir()
+        (tmp_path / str(index) / "file").write_text(str(index))
+    cluster.run("put", "-r", tmp_path, f"{directory.remote_path}/tree")
+    time = get_time()
+    directory.run("rm", "tree", "-r")
+    argv = [BINARY, "restore", "-r", directory.remote_path, "--at", time]
+    processes = [subprocess.Popen(argv, env=cluster.environment) for _ in range(2)]
+    assert [process.wait(TIMEOUT_S) for process in processes] == [0, 0]
+    assert len(list(directory.path.glob("tree/*/file"))) == 100
