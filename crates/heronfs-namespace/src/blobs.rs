@@ -13,6 +13,7 @@ use heronfs_proto::{
 };
 
 use crate::ReplayRules;
+use crate::epochs::EpochBlobs;
 use crate::error::{Result, StorageError, check_argument, check_limit};
 use crate::keys;
 use crate::records::{BlobRecord, IndexTime, PendingBlob};
@@ -50,9 +51,9 @@ impl<T: Table> State<T> {
         let header = &self.header;
         let is_allocated = blob_id.volume_id == self.get_volume()?.volume_id
             && header
-                .blob_counts
+                .epoch_blobs
                 .get(&blob_id.epoch)
-                .is_some_and(|&count| blob_id.sequence < count);
+                .is_some_and(|&blobs| blob_id.sequence < blobs.into());
         let is_suspended = header.is_reclaim_suspended && blob_id.epoch != header.epoch;
         Ok(match self.find_blob(blob_id)? {
             Some(BlobRecord::Pending(_)) => BlobStatus::Pending,
@@ -160,9 +161,9 @@ impl WritableState<'_> {
 
     fn allocate_blob(&mut self, owner: PeerId) -> Result<BlobId> {
         let (volume_id, epoch) = (self.get_volume()?.volume_id, self.header.epoch);
-        let blob_count = self.header.blob_counts.entry(epoch).or_default();
-        let blob_id = BlobId { volume_id, epoch, sequence: *blob_count };
-        *blob_count += 1;
+        let sequence = self.header.epoch_blobs.get(&epoch).map_or(0, |&blobs| blobs.into());
+        self.header.epoch_blobs.insert(epoch, EpochBlobs::Allocated(sequence + 1));
+        let blob_id = BlobId { volume_id, epoch, sequence };
         self.start_upload(blob_id, owner, 0)?;
         let pending_count = self.header.usage.pending_upload_count;
         check_limit("the number of pending uploads", pending_count, MAX_PENDING_UPLOADS)?;

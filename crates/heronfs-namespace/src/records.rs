@@ -11,6 +11,7 @@ use heronfs_proto::index::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::epochs::EpochBlobs;
 use crate::migration::StoredNodeStatus;
 use crate::{Command, Genesis, ReplayRules};
 
@@ -43,8 +44,8 @@ pub(crate) struct Header {
     /// The last version or multipart ID.
     pub last_id: u64,
     pub epoch: u64,
-    /// The number of blobs allocated in each epoch, as far as this state knows.
-    pub blob_counts: BTreeMap<u64, u64>,
+    /// By epoch.
+    pub epoch_blobs: BTreeMap<u64, EpochBlobs>,
     pub is_reclaim_suspended: bool,
     pub quota_bytes: Option<u64>,
     pub retention: Duration,
@@ -65,7 +66,7 @@ impl Header {
             outcome_bytes: 0,
             last_id: VersionId::ROOT_DIRECTORY.0,
             epoch: 0,
-            blob_counts: BTreeMap::new(),
+            epoch_blobs: BTreeMap::new(),
             is_reclaim_suspended: false,
             quota_bytes: None,
             retention: DEFAULT_RETENTION,

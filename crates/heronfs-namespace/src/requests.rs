@@ -6,6 +6,7 @@ use heronfs_proto::codec::measure_encoded_size;
 use heronfs_proto::index::{IndexError, IndexRequest, Reply, RequestId, UploadRequest};
 use heronfs_proto::{Access, Identity, PeerId};
 
+use crate::epochs::EpochBlobs;
 use crate::error::{Result, StorageError, split_failure};
 use crate::keys;
 use crate::records::OutcomeAge;
@@ -62,9 +63,8 @@ impl WritableState<'_> {
                 self.run_atomically(|state| state.expire_records().map(|()| Reply::Done))
             }
             Operation::StartEpoch { epoch, superseded_epochs } => {
-                // No log of these epochs replaces this one by itself, so their lost blobs can die.
-                let blob_counts = superseded_epochs.iter().map(|epoch| (*epoch, u64::MAX));
-                self.header.blob_counts.extend(blob_counts);
+                let superseded = superseded_epochs.iter().map(|it| (*it, EpochBlobs::Superseded));
+                self.header.epoch_blobs.extend(superseded);
                 self.start_epoch(*epoch);
                 Ok(Ok(Reply::Done))
             }
