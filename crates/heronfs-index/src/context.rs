@@ -17,7 +17,8 @@ use crate::database::{Database, SyncNumber};
 use crate::disk_job::DiskScheduler;
 use crate::history::History;
 use crate::round_trips::RoundTrips;
-use crate::{IndexConfig, IndexOutput, IndexStorage, ReplyToken};
+use crate::store::Store;
+use crate::{CatchUpLimits, IndexConfig, IndexOutput, IndexStorage, ReplyToken};
 
 /// The interval between unanswered requests for the confirmation that a volume exists.
 const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(500);
@@ -29,6 +30,7 @@ pub(crate) struct Host {
     pub(crate) wall_time: UnixTime,
     /// It selects what a leader proposes. Applying an entry must not depend on it.
     pub(crate) feature_level: FeatureLevel,
+    pub(crate) limits: CatchUpLimits,
     pub(crate) availability: Availability,
     pub(crate) history: History,
     /// Whether the peer stores a log or a removal of the root group.
@@ -49,6 +51,7 @@ impl Host {
             now: BootTime::ZERO,
             wall_time: UnixTime(0),
             feature_level: FeatureLevel::MIN,
+            limits: CatchUpLimits::default(),
             availability: Availability::Available,
             history: History::default(),
             has_root_state: false,
@@ -59,6 +62,12 @@ impl Host {
             outputs: VecDeque::new(),
             loopback: VecDeque::new(),
         }
+    }
+
+    /// See [`CatchUpLimits::large_record_count`].
+    pub(crate) fn is_large(&self, store: &Store) -> bool {
+        self.feature_level >= FeatureLevel::LEVEL_3
+            && store.summary().record_count >= self.limits.large_record_count
     }
 
     pub(crate) fn generate_member_id(&mut self) -> MemberId {

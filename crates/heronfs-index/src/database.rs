@@ -19,7 +19,7 @@ use heronfs_proto::{BootTime, RingKey, VolumeId};
 use parking_lot::RwLock;
 use redb::{Builder, ReadTransaction, ReadableDatabase, WriteTransaction};
 
-pub(crate) use self::discarded_tables::{TableDeletion, find_discarded_table};
+pub(crate) use self::discarded_tables::{RawTable, TableDeletion, find_discarded_table};
 pub(crate) use self::jobs::Pending;
 pub use self::jobs::{DatabaseJob, MAX_DATABASE_JOB_COUNT};
 use self::jobs::{JobKind, JobQueue, Operation, SharedHandle};
@@ -225,7 +225,7 @@ impl Database {
         self.queue_write(None, false, update).map(drop)
     }
 
-    /// Queues the deletion of the table of byte strings `name`, if that exists. Its space is freed later.
+    /// Queues the deletion of the [`RawTable`] `name`, if that exists. Its space is freed later.
     pub(crate) fn discard_table(&self, name: &str) -> StorageResult {
         self.has_discarded_table.set(true);
         let name = name.to_owned();

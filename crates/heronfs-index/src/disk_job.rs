@@ -91,6 +91,10 @@ impl DiskScheduler {
         self.is_idle() && self.full_since.is_none()
     }
 
+    pub(crate) fn has_space(&self) -> bool {
+        self.accepted_writes == AcceptedWrites::All
+    }
+
     pub(crate) fn record_transaction(&mut self, duration: Duration) {
         if duration >= SLOW_TRANSACTION_DURATION {
             self.slow_transaction_duration = self.slow_transaction_duration.max(duration);

@@ -2,6 +2,7 @@
 
 mod administration;
 mod deletion;
+mod kept_copy;
 mod lifecycle;
 mod messages;
 
@@ -60,6 +61,7 @@ pub(crate) struct Group {
     reservations: Vec<PendingReservation>,
     has_no_replacement: bool,
     last_deletion_check: BootTime,
+    next_copy_check: BootTime,
     /// The last status that was output.
     hosting: Option<HostedGroup>,
 }
@@ -83,6 +85,7 @@ impl Group {
             reservations: Vec::new(),
             has_no_replacement: false,
             last_deletion_check: host.now,
+            next_copy_check: host.now,
             hosting: None,
         }
     }
@@ -108,6 +111,10 @@ impl Group {
 
     pub(crate) fn store(&self) -> &Store {
         self.instance.as_ref().map_or(&self.idle_store, |instance| instance.node.store())
+    }
+
+    pub(crate) fn store_mut(&mut self) -> &mut Store {
+        self.instance.as_mut().map_or(&mut self.idle_store, |instance| instance.node.store_mut())
     }
 
     /// Returns whether the peer neither has a log nor is about to receive one.
@@ -231,14 +238,12 @@ impl Group {
     }
 
     fn poll_syncs(&mut self, context: &mut Context) {
-        let store = self.instance.as_mut().map_or(&mut self.idle_store, |it| it.node.store_mut());
-        store.durability.poll_syncs(context);
+        self.store_mut().durability.poll_syncs(context);
     }
 
     /// Passes on the results of the commands that the database has applied.
     fn poll_applied(&mut self, context: &mut Context) -> StorageResult {
-        let store = self.instance.as_mut().map_or(&mut self.idle_store, |it| it.node.store_mut());
-        for applied in store.poll_applied()? {
+        for applied in self.store_mut().poll_applied()? {
             match (applied, self.get_leader_mut()) {
                 (Applied::Command { index, response }, Some(leader)) => {
                     leader.proposals.record_response(context.now, index, response);
@@ -267,6 +272,7 @@ impl Group {
             instance.run_due_work(context, needs_leader, self.requests.has_reads())?;
         }
         self.abandon_empty_instance(context)?;
+        self.check_spare_copy(context)?;
         let conflicts = self.recovery.as_ref().map(|recovery| &recovery.conflicts);
         if let Some(reason) = conflicts.and_then(|it| it.describe_since(BootTime::ZERO)) {
             self.requests.fail_all(context.host, &reason);

@@ -3,21 +3,23 @@
 use std::time::Duration;
 
 use heronfs_proto::consensus::{
-    Configuration, MemberId, MemberState, MessageBody, RaftMessage, RaftMessageKind,
+    CatchUpMessage, Configuration, MemberId, MemberState, MessageBody, RaftMessage,
+    RaftMessageKind, SnapshotPage,
 };
 use heronfs_proto::{BootTime, Contact, PeerId};
 use raft::eraftpb::MessageType;
 
 use crate::acknowledgement::Acknowledgements;
+use crate::catch_up::{CatchUp, Source};
 use crate::context::{Context, Sender};
 use crate::database::StorageResult;
 use crate::election::LeaderMonitor;
 use crate::election::takeover::{Takeover, build_probe, is_voter_without_leader};
-use crate::leader::{KnownTime, Leader};
+use crate::leader::{KnownTime, Leader, announce_snapshot};
 use crate::node::Node;
 use crate::raft_codec::{from_raft_message, to_raft_message};
 use crate::snapshot::SnapshotReceiver;
-use crate::store::Store;
+use crate::store::{IDLE_RETAINED_BYTES, RETAINED_BYTES, Retention, Store};
 
 /// One transaction applies at most this many entries, so that messages are not delayed for long.
 const MAX_APPLY_COUNT: usize = 256;
@@ -37,7 +39,10 @@ pub(crate) struct Instance {
     takeover: Takeover,
     /// Present while the node is the leader.
     pub(crate) leader: Option<Box<Leader>>,
-    pub(crate) snapshot_receiver: SnapshotReceiver,
+    /// Only one of these two uses the spare slot.
+    snapshot_receiver: SnapshotReceiver,
+    pub(crate) catch_up: Option<Box<CatchUp>>,
+    source: Source,
     acknowledgements: Acknowledgements,
     /// The group's time according to the last leader, for this member's next term as leader.
     known_time: Option<KnownTime>,
@@ -59,6 +64,8 @@ impl Instance {
             takeover: Takeover::default(),
             leader: None,
             snapshot_receiver: SnapshotReceiver::default(),
+            catch_up: None,
+            source: Source::default(),
             acknowledgements: Acknowledgements::default(),
             known_time: None,
             last_append: context.now,
@@ -76,8 +83,9 @@ impl Instance {
 
     /// Returns the leader, unless it is unknown or suspected.
     pub(crate) fn get_leader(&self, now: BootTime) -> Option<Contact> {
-        let contact = self.node.get_contact(MemberId(self.node.raft.leader_id));
-        contact.filter(|_| self.node.is_leader() || !self.monitor.is_leader_suspected(now))
+        self.node
+            .get_leader_contact()
+            .filter(|_| self.node.is_leader() || !self.monitor.is_leader_suspected(now))
     }
 
     /// Returns the entry that a tentative read waits for, or `None` if this member is not a voter
@@ -96,7 +104,7 @@ impl Instance {
 
     /// Returns whether `peer_id` hosts the leader and is not this peer.
     pub(crate) fn is_following(&self, peer_id: PeerId) -> bool {
-        let contact = self.node.get_contact(MemberId(self.node.raft.leader_id));
+        let contact = self.node.get_leader_contact();
         !self.node.is_leader() && contact.is_some_and(|contact| contact.peer_id == peer_id)
     }
 
@@ -182,6 +190,44 @@ impl Instance {
         }
     }
 
+    pub(crate) fn handle_snapshot_page(
+        &mut self,
+        context: &mut Context,
+        sender: Sender,
+        page: SnapshotPage,
+    ) -> StorageResult {
+        if (self.node.raft.term, self.node.raft.leader_id) != (page.term, sender.member_id.0) {
+            return Ok(());
+        }
+        self.monitor.record_heard(context.now, sender.member_id);
+        self.catch_up = None;
+        self.snapshot_receiver.handle_page(context, &mut self.node, sender, page)
+    }
+
+    pub(crate) fn handle_catch_up(
+        &mut self,
+        context: &mut Context,
+        sender: Sender,
+        message: CatchUpMessage,
+    ) -> StorageResult {
+        match message {
+            CatchUpMessage::RequestSnapshot => {
+                announce_snapshot(context, &self.node, sender.member_id)
+            }
+            CatchUpMessage::Start { member_id, .. } => {
+                if (member_id, sender.member_id.0) != (context.member_id, self.node.raft.leader_id)
+                {
+                    return Ok(());
+                }
+                self.snapshot_receiver = SnapshotReceiver::default();
+                self.catch_up.get_or_insert_with(|| Box::new(CatchUp::new(context.now)));
+            }
+            _ => self.source.handle_message(context, &self.node, sender, &message),
+        }
+        let Some(catch_up) = &mut self.catch_up else { return Ok(()) };
+        catch_up.handle_message(context, &mut self.node, sender, message)
+    }
+
     /// A follower of release 0.1.0 that kept a diverged log acknowledges the end of that log.
     fn is_acknowledgement_beyond_log(&self, message: &RaftMessage) -> bool {
         message.kind == RaftMessageKind::AppendResponse
@@ -200,6 +246,7 @@ impl Instance {
             && self.leader.is_none()
         {
             tracing::info!(group = %context.group_id, term, "this peer leads the index group");
+            self.catch_up = None;
             self.leader = Some(Box::new(Leader::new(context.now, &self.node, self.known_time)));
         }
     }
@@ -228,11 +275,14 @@ impl Instance {
         }
         self.update_role(context);
         self.snapshot_receiver.acknowledge_pages(context, &mut self.node)?;
-        if context.now - self.last_append >= IDLE_DELAY {
-            let required_index = self.get_required_index(context.now);
-            self.node.store_mut().compact_idle_log(&context.host.database, required_index)?;
+        if let Some(catch_up) = &mut self.catch_up
+            && catch_up.run_due_work(context, &mut self.node)?
+        {
+            self.catch_up = None;
         }
         self.store_entries(context)?;
+        self.source.run_due_work(context, &mut self.node)?;
+        self.compact_log(context)?;
         self.send_messages(context);
         Ok(())
     }
@@ -242,11 +292,18 @@ impl Instance {
             return Ok(());
         }
         self.last_append = context.now;
-        self.node.store_entries(&context.host.database, self.get_required_index(context.now))
+        self.node.store_entries(&context.host.database)
     }
 
-    fn get_required_index(&self, now: BootTime) -> u64 {
-        self.leader.as_ref().map_or(u64::MAX, |leader| leader.get_required_index(now, &self.node))
+    fn compact_log(&mut self, context: &Context) -> StorageResult {
+        let (now, leader) = (context.now, self.leader.as_ref());
+        let is_idle = now - self.last_append >= IDLE_DELAY;
+        let retention = Retention {
+            required_index: leader.map_or(u64::MAX, |it| it.get_required_index(now, &self.node)),
+            entry_count: context.host.limits.retained_entry_count,
+            byte_count: if is_idle { IDLE_RETAINED_BYTES } else { RETAINED_BYTES },
+        };
+        self.node.store_mut().compact_log(&context.host.database, retention)
     }
 
     /// Returns whether the committed entries wait for further ones, and registers their deadline.
@@ -268,7 +325,9 @@ impl Instance {
                 self.node.store().log().get_entry(*index).map_or(0, |entry| entry.data.len());
             is_within_limit
         };
-        let indexes = self.node.get_applied_index() + 1..=self.node.raft.raft_log.committed;
+        let max_index =
+            self.node.raft.raft_log.committed.min(self.source.get_apply_limit(&self.node));
+        let indexes = self.node.get_applied_index() + 1..=max_index;
         let Some(last_index) = indexes.take(MAX_APPLY_COUNT).take_while(is_within_limit).last()
         else {
             return Ok(());

@@ -26,6 +26,22 @@ pub struct IndexConfig {
     pub scrub_period: Duration,
 }
 
+/// The sizes that decide how a member catches up. Simulations reduce them.
+#[derive(Clone, Copy, Debug)]
+pub struct CatchUpLimits {
+    /// From feature level 3, a state with this many records is *large*. Its log is archived, a removed
+    /// member keeps it, and any voter sends it. The leader sends a smaller one, in about a second.
+    pub large_record_count: u64,
+    /// The log in memory is compacted to this many applied entries once it has a quarter more.
+    pub retained_entry_count: usize,
+}
+
+impl Default for CatchUpLimits {
+    fn default() -> Self {
+        Self { large_record_count: 10_000, retained_entry_count: 2048 }
+    }
+}
+
 /// The facts that decide whether a recovery counts this peer as a voter with an empty disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct PeerHistory {

@@ -1,6 +1,7 @@
 //! The duties of a leader during one term.
 
 mod candidates;
+mod catch_ups;
 mod clock;
 mod commit_quorum;
 mod directory_leases;
@@ -21,6 +22,8 @@ use heronfs_proto::consensus::{
 use heronfs_proto::{BootTime, Contact};
 use raft::eraftpb::MessageType;
 
+use self::catch_ups::CatchUps;
+pub(crate) use self::catch_ups::announce_snapshot;
 use self::clock::Clock;
 pub(crate) use self::clock::KnownTime;
 use self::commit_quorum::CommitQuorum;
@@ -52,6 +55,7 @@ pub(crate) struct Leader {
     clock: Clock,
     commit_quorum: CommitQuorum,
     snapshots: BTreeMap<MemberId, SnapshotSender>,
+    catch_ups: CatchUps,
     next_maintenance: BootTime,
     next_address_lookup: BootTime,
     next_substitute_lookup: BootTime,
@@ -73,6 +77,7 @@ impl Leader {
             clock: Clock::new(now, known_time),
             commit_quorum: CommitQuorum::default(),
             snapshots: BTreeMap::new(),
+            catch_ups: CatchUps::default(),
             next_maintenance: now,
             next_address_lookup: now,
             next_substitute_lookup: now,
@@ -187,7 +192,13 @@ impl Leader {
         member_id: MemberId,
         contact: Contact,
     ) {
-        self.snapshots.insert(member_id, SnapshotSender::new(context, node, member_id, contact));
+        if context.host.is_large(node.store()) {
+            self.snapshots.remove(&member_id);
+            self.catch_ups.send_start(context, node, member_id, contact);
+        } else {
+            self.snapshots
+                .insert(member_id, SnapshotSender::new(context, node, member_id, contact));
+        }
     }
 
     pub(crate) fn handle_snapshot_ack(
@@ -214,6 +225,7 @@ impl Leader {
             return;
         }
         self.advance_snapshots(context, node);
+        self.catch_ups.retry_replication(context, node, &mut self.followers);
         self.membership.propose_changes(context, node, &mut self.followers);
         if let Some(voter) = find_blocking_voter(context.now, node, &self.followers)
             && context.poll_interval(&mut self.next_address_lookup, HEARTBEAT_INTERVAL)
@@ -276,7 +288,8 @@ impl Leader {
 }
 
 /// Returns whether a member has applied an entry that the leader's log contradicts, which is
-/// possible after a forced recovery. An entry before the leader's log is replaced by a snapshot.
+/// possible after a forced recovery. For an entry before the leader's log, the member gets a Raft
+/// snapshot, unless an archive has that entry.
 fn has_diverged(node: &Node, applied: LogPosition) -> bool {
     let log = node.store().log();
     applied.index >= log.get_compacted_position().index

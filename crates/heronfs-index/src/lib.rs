@@ -6,6 +6,7 @@
 
 mod acknowledgement;
 mod backend;
+mod catch_up;
 mod context;
 mod database;
 mod disk_job;

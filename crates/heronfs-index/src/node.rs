@@ -12,7 +12,7 @@ use heronfs_namespace::{Command, StorageError};
 use heronfs_proto::Contact;
 use heronfs_proto::codec::encode;
 use heronfs_proto::consensus::{
-    Configuration, Generation, LogEntry, LogPosition, MemberId, Members,
+    Configuration, Generation, LogEntry, LogPosition, MemberId, Members, SnapshotMetadata,
 };
 use raft::eraftpb::{
     ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, Entry, HardState,
@@ -22,7 +22,7 @@ use raft::{GetEntriesContext, Raft, RaftState, StateRole};
 
 use crate::database::{Database, StorageResult};
 use crate::raft_codec::{from_raft_entry, to_conf_state, to_raft_entry};
-use crate::store::Store;
+use crate::store::{StateSummary, Store};
 
 /// An append message ends before the entry that would take it past this size.
 const MAX_APPEND_BYTES: u64 = 256 << 10;
@@ -80,7 +80,7 @@ impl raft::Storage for RaftStorage {
     }
 }
 
-pub(crate) fn build_snapshot(position: LogPosition, configuration: &Configuration) -> Snapshot {
+fn build_snapshot(position: LogPosition, configuration: &Configuration) -> Snapshot {
     let mut snapshot = Snapshot::default();
     let metadata = snapshot.mut_metadata();
     (metadata.term, metadata.index) = (position.term, position.index);
@@ -147,6 +147,21 @@ impl Node {
     /// Returns whether reads see an entry of the current term, and so every earlier committed one.
     pub(crate) fn has_applied_current_term(&self) -> bool {
         self.store().log().get_term(self.store().summary().index) == Some(self.raft.term)
+    }
+
+    /// Returns whether the log may have entries that a forced recovery did not keep.
+    pub(crate) fn has_earlier_generation(&self) -> bool {
+        Generation::from_term(self.store().log().get_last_position().term) < self.get_generation()
+    }
+
+    pub(crate) fn get_commit_position(&self) -> LogPosition {
+        let index = self.raft.raft_log.committed;
+        LogPosition { term: self.raft.raft_log.term(index).unwrap_or_default(), index }
+    }
+
+    /// Returns the leader of the current term, if it is known.
+    pub(crate) fn get_leader_contact(&self) -> Option<Contact> {
+        self.get_contact(MemberId(self.raft.leader_id))
     }
 
     pub(crate) fn is_leader(&self) -> bool {
@@ -232,17 +247,67 @@ impl Node {
         }
     }
 
-    /// Stores the entries that Raft has appended. See [`Store::append`] for `required_index`.
-    pub(crate) fn store_entries(
+    /// Steps `message` as if the leader had sent it. Returns `false` unless this member follows one.
+    fn step_for_leader(&mut self, message: Message) -> bool {
+        let (from, to, term) = (self.raft.leader_id, self.raft.id, self.raft.term);
+        let is_follower = from != raft::INVALID_ID && !self.is_leader();
+        if is_follower {
+            self.step(Message { from, to, term, ..message });
+        }
+        is_follower
+    }
+
+    /// Appends `entries`, which follow `position` and were committed in the current term or earlier.
+    /// Returns `false` if no leader is known.
+    pub(crate) fn append_committed_entries(
+        &mut self,
+        position: LogPosition,
+        entries: Vec<LogEntry>,
+    ) -> bool {
+        let commit = position.index + entries.len() as u64;
+        let entries = entries.into_iter().zip(position.index + 1..);
+        self.step_for_leader(Message {
+            msg_type: MessageType::MsgAppend,
+            log_term: position.term,
+            index: position.index,
+            commit,
+            entries: entries.map(|(entry, index)| to_raft_entry(index, entry)).collect(),
+            ..Message::default()
+        })
+    }
+
+    /// Offers Raft the state in the spare slot, which was committed in the current term or earlier.
+    /// Returns whether it is installed, which it is not if the log covers it or no leader is known.
+    pub(crate) fn install_snapshot(
         &mut self,
         database: &Database,
-        required_index: u64,
-    ) -> StorageResult {
+        metadata: SnapshotMetadata,
+        summary: StateSummary,
+    ) -> StorageResult<bool> {
+        let candidates = [&self.configuration, &metadata.configuration];
+        let configuration = candidates.into_iter().max_by_key(|candidate| candidate.position);
+        let configuration = configuration.expect("there are two candidates").clone();
+        let mut message = Message { msg_type: MessageType::MsgSnapshot, ..Message::default() };
+        message.set_snapshot(build_snapshot(metadata.position, &configuration));
+        if !self.step_for_leader(message) || self.raft.snap().is_none() {
+            return Ok(false);
+        }
+        let index = metadata.position.index;
+        self.store_mut().install_snapshot(database, metadata, summary)?;
+        self.configuration = configuration;
+        self.raft.raft_log.stable_snap(index);
+        self.raft.on_persist_snap(index);
+        self.raft.commit_apply(index);
+        Ok(true)
+    }
+
+    /// Stores the entries that Raft has appended.
+    pub(crate) fn store_entries(&mut self, database: &Database) -> StorageResult {
         let unstable = self.raft.raft_log.unstable_entries();
         let (Some(first), Some(last)) = (unstable.first(), unstable.last()) else { return Ok(()) };
         let (first_index, last_index, last_term) = (first.index, last.index, last.term);
         let entries = unstable.iter().map(from_raft_entry).collect();
-        self.store_mut().append(database, first_index, entries, required_index)?;
+        self.store_mut().append(database, first_index, entries)?;
         self.raft.raft_log.stable_entries(last_index, last_term);
         self.raft.raft_log.maybe_persist(last_index, last_term);
         Ok(())

@@ -24,8 +24,8 @@ use crate::scrub::Scrub;
 use crate::store::Store;
 use crate::store::tables::read_reservations;
 use crate::{
-    DatabaseJob, DiskJob, IndexConfig, IndexInput, IndexOutput, IndexStatus, IndexStorage,
-    ReplyToken,
+    CatchUpLimits, DatabaseJob, DiskJob, IndexConfig, IndexInput, IndexOutput, IndexStatus,
+    IndexStorage, ReplyToken,
 };
 
 /// The number of groups in which the peer is no member, or no longer one, beyond which it evicts
@@ -100,6 +100,11 @@ impl IndexService {
     /// Permits the log commands of `level`, which the cluster has finalized.
     pub fn set_feature_level(&mut self, level: FeatureLevel) {
         self.host.feature_level = level;
+    }
+
+    /// Replaces the default limits.
+    pub fn set_catch_up_limits(&mut self, limits: CatchUpLimits) {
+        self.host.limits = limits;
     }
 
     /// Applies `input`. Pass every queued input before [`Self::poll_output`], so that they share
@@ -359,9 +364,9 @@ impl IndexService {
         candidates.sort_unstable();
         for (is_stored, _, key) in candidates.into_iter().take(excess_count) {
             let group = self.remove_group(key, "the peer has too many inactive groups");
-            if let Some(group) = group.filter(|_| is_stored) {
+            if let Some(mut group) = group.filter(|_| is_stored) {
                 self.host.history.loaded_volume_ids = None;
-                group.store().delete_record(&self.host.database)?;
+                group.store_mut().delete_record(&self.host.database)?;
             }
         }
         Ok(())

@@ -1,4 +1,5 @@
-//! Streams a Raft snapshot from the leader to a member whose log is too far behind.
+//! Streams a Raft snapshot from the leader to a member whose log is too far behind. From feature level
+//! 3, a large state takes the path of `catch_up` instead.
 //!
 //! The sender reads pages from one read transaction and keeps a window of them in flight. The
 //! receiver imports them into its spare slot, so its old state stays intact until the last page.
@@ -10,13 +11,12 @@ use std::time::Duration;
 use heronfs_namespace::Namespace;
 use heronfs_proto::consensus::{MemberId, MessageBody, SnapshotMetadata, SnapshotPage};
 use heronfs_proto::{BootTime, Contact};
-use raft::eraftpb::{Message, MessageType};
 use rand::RngExt;
 use redb::ReadTransaction;
 
 use crate::context::{Context, Sender};
 use crate::database::{Pending, StorageResult, SyncNumber};
-use crate::node::{Node, build_snapshot};
+use crate::node::Node;
 use crate::store::StateSummary;
 
 /// The approximate size of a page, unless the window is smaller.
@@ -75,8 +75,6 @@ impl SnapshotSender {
         member_id: MemberId,
         contact: Contact,
     ) -> Self {
-        let record = node.store().record();
-        let configuration = record.configuration.clone().expect("a leader has a log");
         let (database, key) = (&context.host.database, node.store().get_key());
         let pending_transaction = database.read_after_writes(key, |it| Ok(Arc::new(it)));
         Self {
@@ -88,7 +86,7 @@ impl SnapshotSender {
             transaction: None,
             pending_transaction,
             next_page: None,
-            metadata: SnapshotMetadata { position: record.applied, configuration },
+            metadata: node.store().get_snapshot_metadata().expect("a leader has a log"),
             cursor: Some(Vec::new()),
             next_sequence: 0,
             unacknowledged: VecDeque::new(),
@@ -200,7 +198,7 @@ impl SnapshotReceiver {
             next_sequence += 1;
             let namespace = node.store().get_spare_namespace();
             self.page_syncs.push_back(context.host.database.request_sync());
-            let (database, store) = (&context.host.database, node.store());
+            let (database, store) = (&context.host.database, node.store_mut());
             if sequence == 0 {
                 store.clear_spare_slot(database)?;
             }
@@ -226,8 +224,10 @@ impl SnapshotReceiver {
         if let Some(summary) = self.last_page.as_ref().and_then(|page| page.2.take_value())
             && let Some((term, metadata, _)) = self.last_page.take()
             && term == node.raft.term
+            && node.install_snapshot(&context.host.database, metadata, summary)?
         {
-            install_snapshot(context, node, metadata, summary)?;
+            let index = node.get_applied_index();
+            tracing::info!(group = %context.group_id, index, "installed an index snapshot");
         }
         while self.page_syncs.pop_front_if(|sync_number| context.is_synced(*sync_number)).is_some()
         {
@@ -244,42 +244,8 @@ impl SnapshotReceiver {
             .is_some()
         {
             self.last_page = None;
-            node.store().clear_spare_slot(&context.host.database)?;
+            node.store_mut().clear_spare_slot(&context.host.database)?;
         }
         Ok(())
     }
-}
-
-/// Offers the imported snapshot to Raft, and installs it unless the log already covers it.
-fn install_snapshot(
-    context: &mut Context,
-    node: &mut Node,
-    metadata: SnapshotMetadata,
-    summary: StateSummary,
-) -> StorageResult {
-    if node.raft.leader_id == raft::INVALID_ID {
-        return Ok(());
-    }
-    let candidates = [&node.configuration, &metadata.configuration];
-    let configuration = candidates.into_iter().max_by_key(|candidate| candidate.position);
-    let configuration = configuration.expect("there are two candidates").clone();
-    let mut message = Message {
-        msg_type: MessageType::MsgSnapshot,
-        from: node.raft.leader_id,
-        to: context.member_id.0,
-        term: node.raft.term,
-        ..Message::default()
-    };
-    message.set_snapshot(build_snapshot(metadata.position, &configuration));
-    node.step(message);
-    if node.raft.snap().is_some() {
-        let index = metadata.position.index;
-        node.store_mut().install_snapshot(&context.host.database, metadata, summary)?;
-        node.configuration = configuration;
-        node.raft.raft_log.stable_snap(index);
-        node.raft.on_persist_snap(index);
-        node.raft.commit_apply(index);
-        tracing::info!(group = %context.group_id, index, "installed an index snapshot");
-    }
-    Ok(())
 }

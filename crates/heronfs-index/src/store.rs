@@ -4,8 +4,10 @@
 //! service drops every group and loads it again as a new incarnation.
 
 mod applied_state;
+mod archive;
 mod durability;
 mod log;
+mod spare_copy;
 pub(crate) mod tables;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -16,15 +18,19 @@ use heronfs_proto::consensus::{
     Configuration, Generation, LogEntry, LogPosition, MemberId, MemberState, SnapshotMetadata,
     TARGET_VOTER_COUNT,
 };
-use heronfs_proto::index::{DeletedVolume, MAX_PAGE_LENGTH, Query, Reply};
+use heronfs_proto::index::{DeletedVolume, MAX_PAGE_LENGTH, Query, Reply, UnixTime};
 use heronfs_proto::{Identity, PeerId, RingKey, Role, VolumeId};
 use redb::{ReadTransaction, WriteTransaction};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::applied_state::{Applied, PendingRead, StateSummary};
 use self::applied_state::{apply_commands, read_state};
+use self::archive::{Archive, measure_prefix};
+pub(crate) use self::archive::{ArchiveLimits, has_expired};
 use self::durability::Durability;
-use self::log::{IDLE_RETAINED_BYTES, Log, RETAINED_BYTES};
+use self::log::Log;
+pub(crate) use self::log::{IDLE_RETAINED_BYTES, RETAINED_BYTES, Retention};
+pub(crate) use self::spare_copy::SpareCopy;
 use crate::IndexStorage;
 use crate::database::{Database, Pending, StorageResult, SyncNumber, read_without_writes};
 
@@ -40,7 +46,7 @@ pub(crate) struct GroupRecord {
     pub(crate) configuration: Option<Configuration>,
     /// The entry that precedes the stored log.
     compacted: LogPosition,
-    /// The [`Namespace`] slot in use, 0 or 1. The other one receives snapshots.
+    /// The [`Namespace`] slot in use, 0 or 1. The other one receives Raft snapshots.
     slot: u64,
 }
 
@@ -55,6 +61,8 @@ impl GroupRecord {
 pub(crate) struct Store {
     record: GroupRecord,
     log: Log,
+    archive: Archive,
+    spare_copy: Option<SpareCopy>,
     /// The state machine that reads see. It is behind `record` while its writes are queued.
     summary: StateSummary,
     /// The summaries after those writes, the oldest first.
@@ -86,6 +94,8 @@ impl Store {
         Self {
             record,
             log: Log::default(),
+            archive: Archive::new(group_id.ring_key()),
+            spare_copy: None,
             summary: StateSummary::default(),
             pending_summaries: VecDeque::new(),
             pending_results: VecDeque::new(),
@@ -115,6 +125,8 @@ impl Store {
             let durability = Durability::new(log.get_last_position().index);
             let empty = Self::new(record.group_id);
             let mut store = Self { record, log, is_stored: true, durability, ..empty };
+            store.archive = Archive::load(transaction, store.get_key(), store.record.compacted)?;
+            store.spare_copy = tables::read_spare_copy(transaction, store.get_key())?;
             store.update_last_configuration()?;
             if store.has_log() {
                 let (namespace, index) = (store.get_namespace(), store.record.applied.index);
@@ -318,14 +330,12 @@ impl Store {
         self.write_record(database, |_| Ok(()))
     }
 
-    /// Replaces the entries from `first_index` on, and compacts the log. Entries after
-    /// `required_index` are retained for a member that is catching up.
+    /// Replaces the entries from `first_index` on.
     pub(crate) fn append(
         &mut self,
         database: &Database,
         first_index: u64,
         entries: Vec<LogEntry>,
-        required_index: u64,
     ) -> StorageResult {
         let key = self.get_key();
         let is_truncation = first_index <= self.log.get_last_position().index;
@@ -338,9 +348,6 @@ impl Store {
             }
             tables::write_entries(transaction, key, first_index, &entries)
         })?;
-        if self.log.compact(self.summary.index, required_index, RETAINED_BYTES) {
-            self.write_compaction(database)?;
-        }
         self.durability.truncate_log(first_index - 1);
         self.request_sync(database);
         if is_truncation || has_configuration {
@@ -350,23 +357,76 @@ impl Store {
         Ok(())
     }
 
-    /// Compacts the log of an idle group further. See [`Self::append`] for `required_index`.
-    pub(crate) fn compact_idle_log(
+    /// Moves the applied entries that `retention` does not keep from the log to the archive.
+    pub(crate) fn compact_log(
         &mut self,
         database: &Database,
-        required_index: u64,
+        retention: Retention,
     ) -> StorageResult {
-        if !self.log.compact(self.summary.index, required_index, IDLE_RETAINED_BYTES) {
+        let entries = self.log.compact(self.summary.index, retention);
+        if entries.is_empty() {
             return Ok(());
         }
-        database.request_sync();
-        self.write_compaction(database)
-    }
-
-    fn write_compaction(&mut self, database: &Database) -> StorageResult {
+        self.archive.append(database, self.record.compacted, entries)?;
         self.record.compacted = self.log.get_compacted_position();
+        database.request_sync();
         let (key, indexes) = (self.get_key(), 0..=self.record.compacted.index);
         self.write_record(database, move |it| tables::delete_entries(it, key, indexes))
+    }
+
+    pub(crate) fn trim_archive(
+        &mut self,
+        database: &Database,
+        limits: ArchiveLimits,
+    ) -> StorageResult {
+        self.archive.trim(database, limits)
+    }
+
+    pub(crate) fn has_archive(&self) -> bool {
+        self.archive.get_start_index().is_some()
+    }
+
+    /// Returns the least index after which the archive or the log has every entry.
+    pub(crate) fn get_archive_start_index(&self) -> u64 {
+        self.archive.get_start_index().unwrap_or(self.record.compacted.index)
+    }
+
+    /// Returns about `max_bytes` of the applied entries after `position`, if the log contains that.
+    pub(crate) fn list_applied_entries(
+        &self,
+        position: LogPosition,
+        max_bytes: usize,
+    ) -> Option<Vec<LogEntry>> {
+        let last_index = self.record.applied.index;
+        (position.index <= last_index && self.log.get_term(position.index) == Some(position.term))
+            .then(|| {
+                let entries =
+                    (position.index + 1..=last_index).filter_map(|it| self.log.get_entry(it));
+                entries.clone().take(measure_prefix(entries, max_bytes).0).cloned().collect()
+            })
+    }
+
+    /// Like [`Self::list_applied_entries`] for the archive, in a job that passes them to `convert`.
+    pub(crate) fn read_archive<T: Send + 'static>(
+        &self,
+        database: &Database,
+        position: LogPosition,
+        max_bytes: usize,
+        convert: impl FnOnce(Option<Vec<LogEntry>>) -> T + Send + 'static,
+    ) -> Pending<T> {
+        let read = self.archive.build_reader(position, max_bytes);
+        let read = move |transaction| Ok(convert(read(&transaction)?));
+        if self.archive.has_queued_write() {
+            database.read_after_writes(self.get_key(), read)
+        } else {
+            database.read(Some(self.get_key()), read)
+        }
+    }
+
+    /// Describes the state machine after the queued writes.
+    pub(crate) fn get_snapshot_metadata(&self) -> Option<SnapshotMetadata> {
+        let configuration = self.record.configuration.clone().filter(|_| self.has_log())?;
+        Some(SnapshotMetadata { position: self.record.applied, configuration })
     }
 
     /// Returns whether a change of the state machine is queued.
@@ -430,18 +490,22 @@ impl Store {
         Ok(results)
     }
 
-    /// Deletes the log and the state machine in use, and makes the spare slot current.
+    /// Deletes the state machine in use, and makes the spare slot current.
+    fn switch_to_spare_slot(&mut self, database: &Database) -> StorageResult {
+        self.record.slot = 1 - self.record.slot;
+        self.clear_spare_slot(database)
+    }
+
+    /// Deletes the log, and stores the record for a state machine at `position`.
     fn reset(
         &mut self,
         database: &Database,
         position: LogPosition,
         configuration: Option<Configuration>,
     ) -> StorageResult {
-        // Consecutive writes share a transaction.
-        database.discard_table(self.get_namespace().table_name())?;
+        self.archive.clear(database)?;
         let (group_id, key) = (self.record.group_id, self.get_key());
         tables::update_reservations(database, |it| it.retain(|id| *id != group_id))?;
-        self.record.slot = 1 - self.record.slot;
         (self.record.applied, self.record.compacted) = (position, position);
         self.record.configuration = configuration;
         (self.log, self.epochs) = (Log::new(position), Vec::new());
@@ -450,11 +514,6 @@ impl Store {
         self.request_sync(database);
         self.update_last_configuration()?;
         self.write_record(database, move |it| tables::delete_entries(it, key, 0..=u64::MAX))
-    }
-
-    /// Deletes the content of the spare slot.
-    pub(crate) fn clear_spare_slot(&self, database: &Database) -> StorageResult {
-        database.discard_table(self.get_spare_namespace().table_name())
     }
 
     /// Creates the first state of the group if this peer has a reservation for it.
@@ -474,6 +533,7 @@ impl Store {
             namespace.initialize(transaction, &genesis)?;
             predecessor.map_or(Ok(()), |it| namespace.continue_after(transaction, it))
         })?;
+        self.switch_to_spare_slot(database)?;
         self.reset(database, position, Some(configuration))?;
         let summary = self.request_summary(database, self.get_namespace(), position.index);
         self.pending_summaries.push_back(summary);
@@ -487,6 +547,7 @@ impl Store {
         metadata: SnapshotMetadata,
         summary: StateSummary,
     ) -> StorageResult {
+        self.switch_to_spare_slot(database)?;
         self.reset(database, metadata.position, Some(metadata.configuration))?;
         // Until the next summary, the database has the previous state for reads.
         self.summary = StateSummary { index: 0, ..summary };
@@ -502,11 +563,27 @@ impl Store {
         removal: Option<Configuration>,
     ) -> StorageResult {
         self.clear_spare_slot(database)?;
+        self.switch_to_spare_slot(database)?;
+        self.reset(database, LogPosition::default(), removal)
+    }
+
+    /// Like [`Self::clear`], but the state machine becomes the spare copy. Without a log, that stays.
+    pub(crate) fn clear_and_keep_copy(
+        &mut self,
+        database: &Database,
+        removal: Option<Configuration>,
+        time: UnixTime,
+    ) -> StorageResult {
+        if let Some(metadata) = self.get_snapshot_metadata() {
+            self.clear_spare_slot(database)?;
+            self.record.slot = 1 - self.record.slot;
+            self.set_spare_copy(database, Some(SpareCopy { metadata, time }))?;
+        }
         self.reset(database, LogPosition::default(), removal)
     }
 
     /// Deletes the record of a group that has no log.
-    pub(crate) fn delete_record(&self, database: &Database) -> StorageResult {
+    pub(crate) fn delete_record(&mut self, database: &Database) -> StorageResult {
         self.clear_spare_slot(database)?;
         let key = self.get_key();
         database.write(move |transaction| tables::delete_record(transaction, key))

@@ -18,7 +18,7 @@ const LEADER_CHECK_INTERVAL: Duration = Duration::from_secs(600);
 const CONFLICT_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 
 impl Group {
-    fn request_deletion_check(&mut self, host: &mut Host, min_interval: Duration) {
+    pub(super) fn request_deletion_check(&mut self, host: &mut Host, min_interval: Duration) {
         let is_due = host.now - self.last_deletion_check >= min_interval;
         if is_due && self.id.ring_key() != RingKey::root_group() {
             self.last_deletion_check = host.now;
@@ -73,6 +73,7 @@ impl Group {
     pub(crate) fn delete_state(&mut self, context: &mut Context) -> StorageResult {
         tracing::info!(group = %self.id, "freeing the index group of a deleted volume");
         self.end_incarnation(context, None)?;
-        self.store().delete_record(&context.host.database)
+        context.host.database.is_compaction_due = true;
+        self.idle_store.delete_record(&context.host.database)
     }
 }

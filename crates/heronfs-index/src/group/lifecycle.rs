@@ -13,6 +13,7 @@ use heronfs_proto::consensus::{
 use rand::RngExt;
 
 use super::Group;
+use super::kept_copy::can_keep_copy;
 use crate::context::{Context, Sender};
 use crate::database::StorageResult;
 use crate::instance::Instance;
@@ -124,7 +125,7 @@ impl Group {
         context.member_id = self.member_id;
     }
 
-    /// Deletes the state, unless this peer knows a later configuration than `configuration`.
+    /// Leaves the group, unless this peer knows a later configuration than `configuration`.
     pub(super) fn handle_removal(
         &mut self,
         context: &mut Context,
@@ -154,15 +155,22 @@ impl Group {
         }
     }
 
-    /// Deletes the state except the seal and `removal`, and takes a new member ID.
+    /// Deletes the state except the seal, `removal` and a spare copy of a large one, and takes a new member ID.
     pub(super) fn end_incarnation(
         &mut self,
         context: &mut Context,
         removal: Option<Configuration>,
     ) -> StorageResult {
         self.stop_instance(context);
-        self.idle_store.clear(&context.host.database, removal)?;
-        context.host.database.is_compaction_due = true;
+        let (store, host) = (&mut self.idle_store, &*context.host);
+        let has_copy =
+            if store.has_log() { host.is_large(store) } else { store.spare_copy().is_some() };
+        if has_copy && can_keep_copy(context) {
+            store.clear_and_keep_copy(&host.database, removal, host.wall_time)?;
+        } else {
+            store.clear(&host.database, removal)?;
+            context.host.database.is_compaction_due = true;
+        }
         self.requests.fail_all(context.host, "the peer is no longer a member of the group");
         self.replace_member_id(context);
         Ok(())
@@ -252,7 +260,7 @@ impl Group {
             is_configuration: true,
             data: encode(&configuration).into(),
         });
-        self.idle_store.append(&context.host.database, first_index, entries, 0)?;
+        self.idle_store.append(&context.host.database, first_index, entries)?;
         tracing::info!(
             group = %self.id,
             generation = generation.0,

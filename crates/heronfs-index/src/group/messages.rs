@@ -2,7 +2,9 @@
 
 use std::cmp::Ordering;
 
-use heronfs_proto::consensus::{Generation, MemberState, MessageBody, RaftMessageKind};
+use heronfs_proto::consensus::{
+    Availability, Generation, MemberState, MessageBody, RaftMessageKind,
+};
 use heronfs_proto::index::IndexError;
 
 use super::Group;
@@ -132,11 +134,26 @@ impl Group {
                 }
             }
             MessageBody::SnapshotPage(page) if page.member_id == own_id => {
-                if let Some(Instance { node, monitor, snapshot_receiver, .. }) = &mut self.instance
-                    && (node.raft.term, node.raft.leader_id) == (page.term, sender.member_id.0)
+                if let Some(instance) = &mut self.instance {
+                    instance.handle_snapshot_page(context, sender, page)?;
+                }
+            }
+            MessageBody::CatchUp { generation, message } => {
+                if let Some(instance) = &mut self.instance
+                    && instance.node.get_generation() == generation
                 {
-                    monitor.record_heard(now, sender.member_id);
-                    snapshot_receiver.handle_page(context, node, sender, page)?;
+                    instance.handle_catch_up(context, sender, message)?;
+                }
+            }
+            MessageBody::FindCopy => {
+                let has_copy = self.store().has_log() || self.store().spare_copy().is_some();
+                if has_copy && context.host.availability == Availability::Available {
+                    context.send(sender.contact, MessageBody::HasCopy);
+                }
+            }
+            MessageBody::HasCopy => {
+                if let Some(leader) = self.get_leader_mut() {
+                    leader.membership.record_copy(sender.contact.peer_id);
                 }
             }
             MessageBody::SnapshotAck { transfer_id, next_sequence } => {

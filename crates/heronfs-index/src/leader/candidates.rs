@@ -1,10 +1,12 @@
 //! The peers that could become voters: the swarm of the group's key.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use heronfs_proto::consensus::{Configuration, TARGET_VOTER_COUNT, VoterRank, can_become_voter};
+use heronfs_proto::consensus::{
+    Configuration, MessageBody, TARGET_VOTER_COUNT, VoterRank, can_become_voter,
+};
 use heronfs_proto::ring::PeerInfo;
 use heronfs_proto::{BootTime, Contact, PeerId};
 
@@ -19,6 +21,9 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 const GUEST_DELAY: Duration = Duration::from_secs(10);
 /// A voter is replaced by a better peer once every refresh for this long has found one.
 const IMPROVEMENT_DELAY: Duration = Duration::from_secs(20);
+/// The time that the swarm has to say which peers have kept a copy, and for how long that is valid.
+const COPY_SEARCH_DELAY: Duration = Duration::from_millis(100);
+const COPY_SEARCH_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A peer that would spread the group over more hosts or zones than a voter, or has a faster disk.
 #[derive(Clone, Copy, Debug)]
@@ -37,6 +42,8 @@ pub(super) struct Candidates {
     /// Since when each voter has been outside the swarm.
     outside_since: BTreeMap<PeerId, BootTime>,
     improvement: Option<Improvement>,
+    /// The start of the latest search for copies, and the peers that have one.
+    copy_search: Option<(BootTime, BTreeSet<PeerId>)>,
     pub(super) slow_disks: SlowDisks,
 }
 
@@ -142,6 +149,56 @@ impl Candidates {
         let mut rank = VoterRank::new(context.group_id.ring_key(), &self.swarm, member_ids, peer);
         rank.is_slow = self.slow_disks.is_slow(peer.peer_id());
         rank
+    }
+
+    /// Asks the eligible peers whether they have kept a copy. Returns whether they have had time to answer.
+    pub(super) fn search_copies(
+        &mut self,
+        context: &mut Context,
+        delay: Duration,
+        is_eligible: impl Fn(PeerId) -> bool,
+    ) -> bool {
+        self.copy_search
+            .take_if(|(start, _)| context.now - *start >= COPY_SEARCH_TIMEOUT + 2 * delay);
+        if self.copy_search.is_none() {
+            for peer in self.swarm.iter().filter(|peer| is_eligible(peer.peer_id())) {
+                context.send(peer.contact, MessageBody::FindCopy);
+                self.copy_search = Some((context.now, BTreeSet::new()));
+            }
+        }
+        self.copy_search
+            .as_ref()
+            .is_none_or(|(start, _)| context.is_due(*start + COPY_SEARCH_DELAY + delay))
+    }
+
+    pub(super) fn record_copy(&mut self, peer_id: PeerId) {
+        if let Some((_, peer_ids)) = &mut self.copy_search {
+            peer_ids.insert(peer_id);
+        }
+    }
+
+    /// A peer that does not accept its invitation must not keep the others from getting one.
+    pub(super) fn forget_copy(&mut self, peer_id: PeerId) {
+        if let Some((_, peer_ids)) = &mut self.copy_search {
+            peer_ids.remove(&peer_id);
+        }
+    }
+
+    /// Like [`Self::select_best`], but prefers a peer with a copy if that costs no host or zone.
+    pub(super) fn select_invitee(
+        &self,
+        context: &Context,
+        member_ids: &[PeerId],
+        is_eligible: impl Fn(PeerId) -> bool,
+    ) -> Option<&Arc<PeerInfo>> {
+        let best = self.select_best(context, member_ids, &is_eligible)?;
+        let has_copy = |id| self.copy_search.as_ref().is_some_and(|(_, ids)| ids.contains(&id));
+        let holder = self.select_best(context, member_ids, |id| is_eligible(id) && has_copy(id));
+        let get_cost = |peer: &PeerInfo| {
+            let rank = self.rank_peer(context, member_ids, peer);
+            (rank.shared_counts, rank.is_slow)
+        };
+        holder.filter(|holder| get_cost(holder) <= get_cost(best)).or(Some(best))
     }
 
     /// Returns the peer that satisfies `is_eligible` and best complements `member_ids`.

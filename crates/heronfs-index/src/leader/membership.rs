@@ -97,6 +97,10 @@ impl Membership {
         self.candidates.update_swarm(context, &node.configuration, swarm);
     }
 
+    pub(crate) fn record_copy(&mut self, peer_id: PeerId) {
+        self.candidates.record_copy(peer_id);
+    }
+
     pub(super) fn is_invited(&self, peer_id: PeerId) -> bool {
         self.invitations.contains_key(&peer_id)
     }
@@ -108,7 +112,7 @@ impl Membership {
         }
     }
 
-    /// Tells `contact` to delete its state if the committed `configuration` has no member on it.
+    /// Tells `contact` that it is removed if the committed `configuration` has no member on it.
     pub(super) fn notify_if_removed(
         &self,
         context: &mut Context,
@@ -163,7 +167,7 @@ impl Membership {
         } else {
             let can_promote = can_begin_change(now, node, followers);
             self.plan_promotion(context, node, &healths, can_promote)
-                .or_else(|| self.plan_learners(context, current, followers, &healths))
+                .or_else(|| self.plan_learners(context, node, followers, &healths))
                 .or_else(|| self.plan_departures(context, node, followers, &healths, can_promote))
         };
         if let Some(next) = next {
@@ -257,11 +261,11 @@ impl Membership {
     fn plan_learners(
         &mut self,
         context: &mut Context,
-        current: &Configuration,
+        node: &Node,
         followers: &Followers,
         healths: &MemberHealths,
     ) -> Option<Configuration> {
-        let now = context.now;
+        let (now, current) = (context.now, &node.configuration);
         let mut learners = current.learners.clone();
         let mut new_offers = Vec::new();
         for (peer_id, offer) in std::mem::take(&mut self.offers) {
@@ -310,7 +314,13 @@ impl Membership {
                 self.notify_if_removed(context, current, sender.contact);
             }
         }
-        self.invite_candidates(context, current, peer_ids, target_count);
+        let is_candidate = |peer_id| current.list_members().all(|(_, it)| it.peer_id != peer_id);
+        if peer_ids.len() >= target_count
+            || !context.host.is_large(node.store())
+            || self.candidates.search_copies(context, followers.delay, is_candidate)
+        {
+            self.invite_candidates(context, current, peer_ids, target_count);
+        }
         (learners != current.learners).then(|| Configuration { learners, ..current.clone() })
     }
 
@@ -337,13 +347,15 @@ impl Membership {
                     && (peer_ids.len() < TARGET_VOTER_COUNT
                         || self.candidates.can_replace_live_voter(id))
             };
-            let Some(peer) = self.candidates.select_best(context, &peer_ids, is_eligible) else {
+            let Some(peer) = self.candidates.select_invitee(context, &peer_ids, is_eligible) else {
                 return;
             };
-            context.send(peer.contact, MessageBody::Invite);
+            let contact = peer.contact;
+            context.send(contact, MessageBody::Invite);
             context.wake_at(context.now + INVITATION_TIMEOUT);
-            self.invitations.insert(peer.contact.peer_id, context.now);
-            peer_ids.push(peer.contact.peer_id);
+            self.candidates.forget_copy(contact.peer_id);
+            self.invitations.insert(contact.peer_id, context.now);
+            peer_ids.push(contact.peer_id);
         }
     }
 

@@ -4,10 +4,10 @@ use heronfs_namespace::{Command, Namespace};
 use heronfs_proto::consensus::LogEntry;
 use heronfs_proto::index::{IndexResponse, UnixTime};
 use heronfs_proto::{GrantRemoval, VolumeId};
-use redb::{ReadTransaction, WriteTransaction};
+use redb::{ReadTransaction, ReadableTableMetadata, WriteTransaction};
 
 use super::tables;
-use crate::database::{Database, Pending, StorageResult};
+use crate::database::{Database, Pending, RawTable, StorageResult};
 
 /// What a member needs to know of a state machine without a job.
 #[derive(Clone, Debug, Default)]
@@ -16,11 +16,12 @@ pub(crate) struct StateSummary {
     pub(crate) index: u64,
     /// The time of the last command.
     pub(crate) time: UnixTime,
+    pub(crate) record_count: u64,
     pub(super) epochs: Vec<u64>,
 }
 
 impl StateSummary {
-    pub(super) fn read(
+    pub(crate) fn read(
         transaction: &ReadTransaction,
         namespace: &Namespace,
         index: u64,
@@ -28,6 +29,7 @@ impl StateSummary {
         Ok(Self {
             index,
             time: namespace.get_time(transaction)?,
+            record_count: transaction.open_table(RawTable::new(namespace.table_name()))?.len()?,
             epochs: namespace.list_epochs(transaction)?,
         })
     }

@@ -4,14 +4,22 @@ use std::collections::VecDeque;
 
 use heronfs_proto::consensus::{LogEntry, LogPosition};
 
-/// A log is compacted to this many applied entries once it has a quarter more.
-const RETAINED_ENTRY_COUNT: usize = 2048;
-/// The same for its size while it grows, so that a voter that restarts needs no snapshot.
+/// A growing log is compacted to this size once it has a quarter more, so that a voter that restarts
+/// needs no Raft snapshot.
 pub(crate) const RETAINED_BYTES: usize = 8 << 20;
-/// The same for its size in an idle group.
+/// The same in an idle group.
 pub(crate) const IDLE_RETAINED_BYTES: usize = 128 << 10;
 /// Above this size, entries are no longer retained for a member that is catching up.
 const MAX_BYTES: usize = 64 << 20;
+
+/// The applied entries that a compaction keeps.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Retention {
+    /// The entry after which a member that is catching up needs the log.
+    pub(crate) required_index: u64,
+    pub(crate) entry_count: usize,
+    pub(crate) byte_count: usize,
+}
 
 /// Consecutive entries.
 #[derive(Clone, Debug, Default)]
@@ -55,29 +63,23 @@ impl Log {
         self.entries.extend(entries);
     }
 
-    /// Discards old entries up to `applied_index` and, if the size permits, only up to
-    /// `required_index`. Returns whether it discarded any.
-    pub(super) fn compact(
-        &mut self,
-        applied_index: u64,
-        required_index: u64,
-        retained_bytes: usize,
-    ) -> bool {
-        if self.entries.len() <= RETAINED_ENTRY_COUNT * 5 / 4
-            && self.byte_count <= retained_bytes * 5 / 4
-        {
-            return false;
+    /// Removes and returns the entries up to `applied_index` that `retention` does not keep.
+    pub(super) fn compact(&mut self, applied_index: u64, retention: Retention) -> Vec<LogEntry> {
+        let Retention { required_index, entry_count, byte_count } = retention;
+        let mut removed = Vec::new();
+        if self.entries.len() <= entry_count * 5 / 4 && self.byte_count <= byte_count * 5 / 4 {
+            return removed;
         }
-        let previous_index = self.compacted.index;
         while self.compacted.index < applied_index
-            && (self.entries.len() > RETAINED_ENTRY_COUNT || self.byte_count > retained_bytes)
+            && (self.entries.len() > entry_count || self.byte_count > byte_count)
             && (self.compacted.index < required_index || self.byte_count > MAX_BYTES)
             && let Some(entry) = self.entries.pop_front()
         {
             self.byte_count -= entry.data.len();
             self.compacted = LogPosition { term: entry.term, index: self.compacted.index + 1 };
+            removed.push(entry);
         }
-        self.compacted.index > previous_index
+        removed
     }
 }
 

@@ -11,7 +11,7 @@ use redb::{
     WriteTransaction,
 };
 
-use super::GroupRecord;
+use super::{GroupRecord, SpareCopy};
 use crate::database::{Database, StorageResult, convert_error};
 
 type Table<K> = TableDefinition<'static, K, &'static [u8]>;
@@ -20,12 +20,14 @@ type Table<K> = TableDefinition<'static, K, &'static [u8]>;
 const GROUPS: Table<u64> = TableDefinition::new("groups");
 /// By group key and log index.
 const LOG: Table<(u64, u64)> = TableDefinition::new("log");
+/// By group key.
+const SPARE_COPIES: Table<u64> = TableDefinition::new("spare-copies");
 /// One record: the reserved group IDs, oldest first.
 const RESERVATIONS: Table<u64> = TableDefinition::new("reservations");
 
-fn open_if_exists<K: Key>(
+pub(super) fn open_if_exists<K: Key>(
     transaction: &ReadTransaction,
-    definition: Table<K>,
+    definition: TableDefinition<'_, K, &'static [u8]>,
 ) -> StorageResult<Option<ReadOnlyTable<K, &'static [u8]>>> {
     match transaction.open_table(definition) {
         Ok(table) => Ok(Some(table)),
@@ -57,6 +59,27 @@ pub(super) fn write_record(transaction: &WriteTransaction, record: &GroupRecord)
 
 pub(super) fn delete_record(transaction: &WriteTransaction, key: RingKey) -> StorageResult {
     transaction.open_table(GROUPS).map_err(convert_error)?.remove(key.0).map_err(convert_error)?;
+    Ok(())
+}
+
+pub(super) fn read_spare_copy(
+    transaction: &ReadTransaction,
+    key: RingKey,
+) -> StorageResult<Option<SpareCopy>> {
+    let Some(table) = open_if_exists(transaction, SPARE_COPIES)? else { return Ok(None) };
+    Ok(table.get(key.0)?.map(|value| decode_record(value.value())).transpose()?)
+}
+
+pub(super) fn write_spare_copy(
+    transaction: &WriteTransaction,
+    key: RingKey,
+    copy: Option<SpareCopy>,
+) -> StorageResult {
+    let mut table = transaction.open_table(SPARE_COPIES)?;
+    match copy {
+        Some(copy) => table.insert(key.0, &*encode_record(&copy))?,
+        None => table.remove(key.0)?,
+    };
     Ok(())
 }
 

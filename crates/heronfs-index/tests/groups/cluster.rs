@@ -6,11 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use heronfs_index::{
-    DiskJob, HostedGroup, IndexConfig, IndexInput, IndexOutput, IndexService, IndexStatus,
-    MemoryStorage, PeerHistory, ReplyToken,
+    CatchUpLimits, DiskJob, HostedGroup, IndexConfig, IndexInput, IndexOutput, IndexService,
+    IndexStatus, MemoryStorage, PeerHistory, ReplyToken,
 };
 use heronfs_proto::admin::IndexCondition;
-use heronfs_proto::consensus::{MessageBody, TARGET_VOTER_COUNT};
+use heronfs_proto::consensus::{CatchUpMessage, MessageBody, TARGET_VOTER_COUNT};
 use heronfs_proto::control::Response;
 use heronfs_proto::index::UnixTime;
 use heronfs_proto::ring::PeerInfo;
@@ -27,6 +27,9 @@ const DETECTION_DELAY: Duration = Duration::from_secs(3);
 /// A peer drops a message that would wait for longer.
 const MAX_QUEUE_DELAY: Duration = Duration::from_secs(3);
 const SWARM_SIDE_COUNT: usize = 10;
+/// With these, every state is large, and most entries are in an archive.
+pub const SMALL_LIMITS: CatchUpLimits =
+    CatchUpLimits { large_record_count: 0, retained_entry_count: 4 };
 
 pub const fn seconds(count: u64) -> Duration {
     Duration::from_secs(count)
@@ -64,6 +67,8 @@ pub struct Peer {
     paused_until: BootTime,
     /// When it will have processed the messages that are in transit to it.
     busy_until: BootTime,
+    /// When its link will have carried the records and entries that are in transit to it.
+    link_busy_until: BootTime,
     /// Inputs that were queued for an earlier process are dropped.
     start_count: u64,
 }
@@ -83,6 +88,12 @@ pub struct Cluster {
     pub filter: Filter,
     pub message_count: u64,
     pub snapshot_page_count: u64,
+    pub snapshot_bytes: usize,
+    /// The number of entries that voters have sent to members that are catching up.
+    pub fetched_entry_count: usize,
+    /// The rate at which a peer receives those and Raft snapshots, which have a stream of their own.
+    pub link_bytes_per_second: Option<f64>,
+    pub catch_up_limits: CatchUpLimits,
     pub replies: BTreeMap<ReplyToken, Response>,
     /// Added to the wall clock of every peer.
     pub wall_clock_offset: Duration,
@@ -112,6 +123,10 @@ impl Cluster {
             filter: Box::new(|_, _, _| true),
             message_count: 0,
             snapshot_page_count: 0,
+            snapshot_bytes: 0,
+            fetched_entry_count: 0,
+            link_bytes_per_second: None,
+            catch_up_limits: CatchUpLimits::default(),
             replies: BTreeMap::new(),
             wall_clock_offset: Duration::ZERO,
             feature_level: FeatureLevel::MAX,
@@ -157,6 +172,7 @@ impl Cluster {
             stopped_at: BootTime::ZERO,
             paused_until: BootTime::ZERO,
             busy_until: BootTime::ZERO,
+            link_busy_until: BootTime::ZERO,
             start_count: 0,
         });
         self.start(peer);
@@ -281,6 +297,22 @@ impl Cluster {
         swarm
     }
 
+    /// Adds the records and the fetched entries in `body` to the counts, and returns their size.
+    fn count_bulk_data(&mut self, body: &MessageBody) -> usize {
+        let data = match body {
+            MessageBody::SnapshotPage(page) => &page.data,
+            MessageBody::CatchUp { message: CatchUpMessage::Records { data, .. }, .. } => data,
+            MessageBody::CatchUp { message: CatchUpMessage::Entries { entries, .. }, .. } => {
+                self.fetched_entry_count += entries.len();
+                return entries.iter().map(|entry| entry.data.len()).sum();
+            }
+            _ => return 0,
+        };
+        self.snapshot_page_count += 1;
+        self.snapshot_bytes += data.len();
+        data.len()
+    }
+
     fn handle_output(&mut self, source: usize, output: IndexOutput) {
         match output {
             IndexOutput::CheckDeletion(volume_id)
@@ -306,14 +338,27 @@ impl Cluster {
                 let target = target.unwrap_or_else(|| self.find_peer(to.peer_id));
                 assert_ne!(source, target, "peer {source} sent a message to itself");
                 self.message_count += 1;
-                self.snapshot_page_count +=
-                    u64::from(matches!(*message.body, MessageBody::SnapshotPage(_)));
+                let bulk_bytes = self.count_bulk_data(&message.body);
                 if self.peers[target].contact == to
                     && !self.cut_links.contains(&(source, target))
                     && !self.random.random_bool(self.loss_probability)
                     && (self.filter)(source, target, &message.body)
                 {
                     let delay = self.random.random_range(self.latency.0..=self.latency.1);
+                    let sender = self.peers[source].contact.peer_id;
+                    if let Some(rate) =
+                        self.link_bytes_per_second.filter(|_| message.body.is_bulk())
+                    {
+                        let busy_until = &mut self.peers[target].link_busy_until;
+                        *busy_until = self.now.max(*busy_until)
+                            + Duration::from_secs_f64(bulk_bytes as f64 / rate);
+                        let arrival = *busy_until + delay;
+                        return self.enqueue(
+                            arrival,
+                            target,
+                            IndexInput::Message { sender, message },
+                        );
+                    }
                     let busy_until = &mut self.peers[target].busy_until;
                     if *busy_until - self.now > MAX_QUEUE_DELAY {
                         return;
@@ -322,7 +367,7 @@ impl Cluster {
                     let delay = delay + (*busy_until - self.now);
                     let arrival = self.last_arrivals.entry((source, target)).or_default();
                     *arrival = (self.now + delay).max(*arrival);
-                    let (arrival, sender) = (*arrival, self.peers[source].contact.peer_id);
+                    let arrival = *arrival;
                     self.enqueue(arrival, target, IndexInput::Message { sender, message });
                 }
             }
@@ -409,6 +454,7 @@ impl Cluster {
         }
         let initial_read_count = storage.count_reads();
         service.set_feature_level(self.feature_level);
+        service.set_catch_up_limits(self.catch_up_limits);
         service.handle_input(self.now, wall_time, IndexInput::SetHistory(*history));
         match input {
             Some(input) => service.handle_input(self.now, wall_time, input),

@@ -1,5 +1,6 @@
 //! Index groups in virtual time: real services on simulated disks and links.
 
+mod catch_up;
 mod clocks;
 mod cluster;
 mod dead_voters;
@@ -7,6 +8,7 @@ mod disk_errors;
 mod elections;
 mod forced_recovery;
 mod founding;
+mod kept_copies;
 mod many_groups;
 mod membership;
 mod old_disks;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use heronfs_index::{IndexInput, MemoryStorage, ReplyToken};
+use heronfs_index::{CatchUpLimits, IndexInput, MemoryStorage, ReplyToken};
 use heronfs_proto::FeatureLevel;
 use heronfs_proto::consensus::Availability;
 use heronfs_proto::control::Response;
@@ -10,7 +10,7 @@ use heronfs_proto::index::{Consistency, IndexError, IndexRequest, Reply, Request
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
-use crate::cluster::{Cluster, milliseconds};
+use crate::cluster::{Cluster, SMALL_LIMITS, milliseconds};
 use crate::operations::{build_mkdir, build_stat};
 
 const PHASE_COUNT: usize = 3;
@@ -146,9 +146,10 @@ impl Faults {
 }
 
 /// Returns the number of acknowledged writes. `final_level` is that of the phases after the first.
-fn run_seed(seed: u64, final_level: FeatureLevel) -> usize {
+fn run_seed(seed: u64, final_level: FeatureLevel, limits: CatchUpLimits) -> usize {
     let peer_count = [3, 4, 5, 7, 9, 12, 16][seed as usize % 7];
     let mut cluster = Cluster::with_group(seed, peer_count);
+    cluster.catch_up_limits = limits;
     let (mut history, mut faults) = (History::default(), Faults::default());
     let mut disk_random = cluster.random.clone();
     for phase in 0..PHASE_COUNT {
@@ -223,12 +224,20 @@ pub fn run_seeds(run_seed: fn(u64) -> usize) -> f64 {
 
 #[test]
 fn random_faults_lose_no_write_and_give_no_stale_read() {
-    let average_count = run_seeds(|seed| run_seed(seed, FeatureLevel::MAX));
+    let average_count =
+        run_seeds(|seed| run_seed(seed, FeatureLevel::MAX, CatchUpLimits::default()));
+    assert!(average_count > 20.0, "too few writes were acknowledged");
+}
+
+#[test]
+fn random_faults_lose_no_write_and_give_no_stale_read_in_a_large_group() {
+    let average_count = run_seeds(|seed| run_seed(seed, FeatureLevel::MAX, SMALL_LIMITS));
     assert!(average_count > 20.0, "too few writes were acknowledged");
 }
 
 #[test]
 fn random_faults_lose_no_write_and_give_no_stale_read_at_feature_level_1() {
-    let average_count = run_seeds(|seed| run_seed(seed, FeatureLevel::MIN));
+    let average_count =
+        run_seeds(|seed| run_seed(seed, FeatureLevel::MIN, CatchUpLimits::default()));
     assert!(average_count > 20.0, "too few writes were acknowledged");
 }

@@ -4,13 +4,13 @@
 
 use std::collections::BTreeSet;
 
-use heronfs_index::{IndexInput, MemoryStorage};
+use heronfs_index::{CatchUpLimits, IndexInput, MemoryStorage};
 use heronfs_proto::consensus::{Availability, GroupRequest, GroupResponse, TARGET_VOTER_COUNT};
 use heronfs_proto::index::{IndexError, Mutation};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 
-use crate::cluster::{Cluster, seconds};
+use crate::cluster::{Cluster, SMALL_LIMITS, seconds};
 use crate::random_faults::run_seeds;
 
 const STEP_COUNT: usize = 12;
@@ -124,8 +124,9 @@ impl Life {
 }
 
 /// Returns the number of acknowledged writes.
-fn run_seed(seed: u64) -> usize {
-    let cluster = Cluster::with_group(seed, 3);
+fn run_seed(seed: u64, limits: CatchUpLimits) -> usize {
+    let mut cluster = Cluster::with_group(seed, 3);
+    cluster.catch_up_limits = limits;
     let mut life = Life { cluster, backups: Vec::new(), acknowledged: BTreeSet::new() };
     life.settle();
     for _ in 0..STEP_COUNT {
@@ -145,5 +146,10 @@ fn run_seed(seed: u64) -> usize {
 
 #[test]
 fn random_lifecycles_lose_no_write_and_revive_no_volume() {
-    assert!(run_seeds(run_seed) > STEP_COUNT as f64);
+    assert!(run_seeds(|seed| run_seed(seed, CatchUpLimits::default())) > STEP_COUNT as f64);
+}
+
+#[test]
+fn random_lifecycles_of_a_large_group_lose_no_write_and_revive_no_volume() {
+    assert!(run_seeds(|seed| run_seed(seed, SMALL_LIMITS)) > STEP_COUNT as f64);
 }

@@ -14,6 +14,7 @@ use crate::cluster::{Cluster, milliseconds, seconds};
 #[test]
 fn lagging_voter_receives_a_streamed_snapshot_despite_loss_and_concurrent_writes() {
     let mut cluster = Cluster::with_group(1, 4);
+    cluster.catch_up_limits.large_record_count = u64::MAX;
     let voters = cluster.list_voters();
     cluster.power_off(voters[3]);
     cluster.run_for(seconds(7));
@@ -82,6 +83,7 @@ fn snapshot_over_a_slow_link_completes_and_repeats_few_pages() {
 #[test]
 fn interrupted_snapshot_leaves_the_old_log_intact() {
     let mut cluster = Cluster::with_group(2, 4);
+    cluster.catch_up_limits.large_record_count = u64::MAX;
     let voters = cluster.list_voters();
     cluster.write(voters[0], "a").unwrap();
     cluster.run_for(milliseconds(100));

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Configuration, Generation, LogPosition, MemberId};
+use super::{CatchUpMessage, Configuration, Generation, LogPosition, MemberId};
 use crate::index::{IndexRequest, IndexResponse, UnixTime};
 use crate::{Contact, Identity, VolumeId};
 
@@ -137,6 +137,27 @@ pub enum MessageBody {
     SnapshotPage(SnapshotPage),
     /// The sender has stored every page of `transfer_id` below `next_sequence`.
     SnapshotAck { transfer_id: u64, next_sequence: u64 },
+
+    /// From feature level 3, between the members of `generation`.
+    CatchUp { generation: Generation, message: CatchUpMessage },
+    /// From feature level 3, from a leader that needs a voter: asks for `HasCopy`.
+    FindCopy,
+    /// The sender is no member, and has kept a copy of the state.
+    HasCopy,
+}
+
+impl MessageBody {
+    /// Returns whether it is part of a transfer of the state, behind which no heartbeat may wait.
+    pub fn is_bulk(&self) -> bool {
+        matches!(
+            self,
+            Self::SnapshotPage(_)
+                | Self::CatchUp {
+                    message: CatchUpMessage::Records { .. } | CatchUpMessage::Entries { .. },
+                    ..
+                }
+        )
+    }
 }
 
 /// What a peer stores and knows of a group.

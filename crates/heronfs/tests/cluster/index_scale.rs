@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use heronfs_client::{Attributes, Client, ClientConfig, Credential, Name, RemotePath};
+use heronfs_client::{Attributes, Client, ClientConfig, Credential, RemotePath};
 use heronfs_proto::hash_tree::hash_content;
 use heronfs_proto::index::{
     BlobManifest, ChunkHashes, Content, IndexRequest, Mutation, Reply, UploadRequest,
@@ -19,7 +19,7 @@ use tokio_util::sync::CancellationToken;
 use crate::fixture::{TestCluster, inspect_process, wait_until};
 use crate::index_voters::{get_index_path, wait_for_voters};
 
-const BATCH_LENGTH: u32 = 250;
+pub const BATCH_LENGTH: u32 = 250;
 const CONCURRENT_BATCH_COUNT: usize = 8;
 const SAMPLE_COUNT: u32 = 2000;
 
@@ -28,8 +28,13 @@ fn build_path(volume: &str, file_index: u32) -> RemotePath {
     format!("/{volume}/scan-{:08x}.h5", file_index.wrapping_mul(0x9e37_79b1)).parse().unwrap()
 }
 
-async fn create_batch(client: &Client, volume: &str, file_indexes: Range<u32>) {
-    let name: Name = volume.parse().unwrap();
+/// Commits a file without chunks at `build_path` of each of `file_indexes`, which are in one volume.
+pub async fn create_batch(
+    client: &Client,
+    file_indexes: Range<u32>,
+    build_path: impl Fn(u32) -> RemotePath,
+) {
+    let name = build_path(file_indexes.start).volume;
     let begin = UploadRequest::Begin {
         blob_count: file_indexes.len() as u32,
         expected_bytes: 0,
@@ -43,7 +48,7 @@ async fn create_batch(client: &Client, volume: &str, file_indexes: Range<u32>) {
         let chunk_hashes = ChunkHashes { blob_id, first_chunk_index: 0, hashes: vec![hash] };
         let blobs = vec![BlobManifest { chunk_hashes, length: 4 }];
         Mutation::Commit {
-            destination: build_path(volume, file_index).path.into(),
+            destination: build_path(file_index).path.into(),
             content: Content { blobs, blake3: Some(hash), etag: None },
             attributes: Attributes::default(),
         }
@@ -55,7 +60,8 @@ async fn create_batch(client: &Client, volume: &str, file_indexes: Range<u32>) {
 
 async fn create_files(client: &Client, volume: &str, file_count: u32) {
     let starts = stream::iter((0..file_count).step_by(BATCH_LENGTH as usize));
-    let create = |start| create_batch(client, volume, start..start + BATCH_LENGTH);
+    let create =
+        |start| create_batch(client, start..start + BATCH_LENGTH, |it| build_path(volume, it));
     starts.for_each_concurrent(CONCURRENT_BATCH_COUNT, create).await;
 }
 
@@ -94,7 +100,8 @@ impl Writer {
             let mut longest_time = Duration::ZERO;
             while !stopped.is_cancelled() {
                 let start = Instant::now();
-                create_batch(&client, "data", file_index..file_index + 1).await;
+                create_batch(&client, file_index..file_index + 1, |it| build_path("data", it))
+                    .await;
                 client.stat(&build_path("data", file_index)).await.unwrap();
                 (file_index, longest_time) = (file_index + 1, longest_time.max(start.elapsed()));
             }

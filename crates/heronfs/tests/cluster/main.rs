@@ -33,4 +33,5 @@ mod trees;
 mod upgrades;
 mod versions;
 mod volumes;
+mod voter_replacement;
 mod zone_reports;

@@ -1,0 +1,85 @@
+//! A complete state machine in the spare slot: the one that a removed member has kept, or an import.
+//!
+//! It is no part of the state that the peer reports, so a recovery never counts it. Committed entries
+//! bring it up to date, and Raft then receives it like any Raft snapshot.
+
+use heronfs_namespace::StorageError;
+use heronfs_proto::codec::decode;
+use heronfs_proto::consensus::{LogEntry, LogPosition, SnapshotMetadata};
+use heronfs_proto::index::UnixTime;
+use redb::ReadableTableMetadata;
+use serde::{Deserialize, Serialize};
+
+use super::applied_state::apply_commands;
+use super::{StateSummary, Store, tables};
+use crate::database::{Database, Pending, RawTable, StorageResult};
+
+/// Describes the content of the spare slot.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct SpareCopy {
+    pub(crate) metadata: SnapshotMetadata,
+    /// When it was kept or imported.
+    pub(crate) time: UnixTime,
+}
+
+impl Store {
+    pub(crate) fn spare_copy(&self) -> Option<&SpareCopy> {
+        self.spare_copy.as_ref()
+    }
+
+    pub(super) fn set_spare_copy(
+        &mut self,
+        database: &Database,
+        copy: Option<SpareCopy>,
+    ) -> StorageResult {
+        if std::mem::replace(&mut self.spare_copy, copy.clone()).is_none() && copy.is_none() {
+            return Ok(());
+        }
+        let key = self.get_key();
+        database.write(move |transaction| tables::write_spare_copy(transaction, key, copy))
+    }
+
+    /// Deletes the content of the spare slot.
+    pub(crate) fn clear_spare_slot(&mut self, database: &Database) -> StorageResult {
+        self.set_spare_copy(database, None)?;
+        database.discard_table(self.get_spare_namespace().table_name())
+    }
+
+    /// Declares that the queued imports complete `copy`, which has `record_count` records.
+    pub(crate) fn complete_import(
+        &mut self,
+        database: &Database,
+        copy: SpareCopy,
+        record_count: u64,
+    ) -> StorageResult {
+        let namespace = self.get_spare_namespace();
+        database.write(move |transaction| {
+            let table = transaction.open_table(RawTable::new(namespace.table_name()))?;
+            (table.len()? == record_count)
+                .then_some(())
+                .ok_or(StorageError::Inconsistent("an imported Raft snapshot lacks records"))
+        })?;
+        self.set_spare_copy(database, Some(copy))
+    }
+
+    /// Applies the committed `entries`, which follow the position of the spare copy, to that.
+    pub(crate) fn replay_entries(
+        &mut self,
+        database: &Database,
+        entries: Vec<LogEntry>,
+    ) -> StorageResult<Pending<StateSummary>> {
+        let mut copy = self.spare_copy.clone().expect("the spare slot has a copy");
+        let first_index = copy.metadata.position.index + 1;
+        for (entry, index) in entries.iter().zip(first_index..) {
+            if entry.is_configuration {
+                copy.metadata.configuration = decode(&entry.data)?;
+            }
+            copy.metadata.position = LogPosition { term: entry.term, index };
+        }
+        let (namespace, last_index) = (self.get_spare_namespace(), copy.metadata.position.index);
+        database
+            .write(move |it| apply_commands(it, &namespace, first_index, &entries).map(drop))?;
+        self.set_spare_copy(database, Some(copy))?;
+        Ok(self.request_summary(database, self.get_spare_namespace(), last_index))
+    }
+}
