@@ -9,7 +9,7 @@ mod write_behind;
 use std::io;
 use std::ops::Range;
 
-pub(crate) use checksummed::{ChecksummedBackend, is_read_error};
+pub(crate) use checksummed::{ChecksummedBackend, ReadAhead, is_read_error};
 pub use file::FileStorage;
 use heronfs_proto::consensus::AcceptedWrites;
 pub use memory::MemoryStorage;
@@ -34,6 +34,8 @@ pub trait IndexStorage: Send {
 pub trait IndexFile: StorageBackend {
     /// Makes the next read of `byte_range` come from the disk, unless it awaits an fsync.
     fn evict_cached_bytes(&self, byte_range: Range<u64>) -> io::Result<()>;
+    /// Starts to load `byte_range` into the kernel's cache. It is only a hint.
+    fn prefetch_bytes(&self, byte_range: Range<u64>);
     /// Sets disk space aside for later writes, and returns those for which there is enough.
     fn reserve_space(&self) -> io::Result<AcceptedWrites>;
     /// Calls `operation` once. It waits for the disk, so the service must not wait for this thread.

@@ -24,7 +24,7 @@ pub(crate) use self::jobs::Pending;
 pub use self::jobs::{DatabaseJob, MAX_DATABASE_JOB_COUNT};
 use self::jobs::{JobKind, JobQueue, Operation, SharedHandle};
 use crate::IndexStorage;
-use crate::backend::{ChecksummedBackend, WriteBehindBackend, is_read_error};
+use crate::backend::{ChecksummedBackend, ReadAhead, WriteBehindBackend, is_read_error};
 
 /// The limit of redb's page cache. Chunk reads displace the file from the kernel's cache, and a
 /// miss then waits behind them (`journal/index-disks.md`).
@@ -35,6 +35,8 @@ const MAX_UNSYNCED_PAGE_COUNT: usize = 256;
 /// for it, so the size halves after each job that exceeds [`TARGET_WRITE_DURATION`].
 const APPLY_BYTES: Range<usize> = 4 << 10..256 << 10;
 const TARGET_WRITE_DURATION: Duration = Duration::from_millis(200);
+/// A file is up to this many times as long as its records, after growth beside an open Raft snapshot.
+const COMPACTION_RATIO: u64 = 16;
 
 /// Identifies one sync of the database. Later syncs have greater numbers.
 pub(crate) type SyncNumber = u64;
@@ -149,6 +151,11 @@ impl Database {
         self.handle.get().map(|(_, backend)| backend)
     }
 
+    /// See [`ReadAhead`]. Returns `None` if the database is not open.
+    pub(crate) fn start_read_ahead(&self) -> Option<Arc<ReadAhead>> {
+        self.get_backend().map(|backend| backend.file.start_read_ahead())
+    }
+
     /// Waits for the running jobs, and closes the database. The next use opens it again and checks
     /// its integrity.
     pub(crate) fn close(&mut self) {
@@ -259,12 +266,14 @@ impl Database {
         }
     }
 
-    /// Returns free pages to the file system, unless a job runs.
-    pub(crate) fn start_compaction(&mut self, now: BootTime) {
-        if let Some((handle, backend)) = self.handle.get()
-            && self.jobs.get_mut().start_compaction(now, handle, backend)
-        {
+    /// Returns free pages to the file system, unless a job runs. That reads the whole file, and all
+    /// groups wait for it. So a large file is compacted only if `deleted_bytes` are a good part of it.
+    pub(crate) fn start_compaction(&mut self, now: BootTime, deleted_bytes: &mut u64) {
+        let Some((handle, backend)) = self.handle.get() else { return };
+        if backend.get_length() > (CACHE_BYTES as u64).max(COMPACTION_RATIO * *deleted_bytes) {
             self.is_compaction_due = false;
+        } else if self.jobs.get_mut().start_compaction(now, handle, backend) {
+            (self.is_compaction_due, *deleted_bytes) = (false, 0);
             self.request_sync();
         }
     }

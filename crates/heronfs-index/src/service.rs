@@ -198,7 +198,7 @@ impl IndexService {
             && self.table_deletion.is_idle()
             && !self.groups.values().any(Group::is_leader)
         {
-            database.start_compaction(*now);
+            database.start_compaction(*now, &mut self.table_deletion.deleted_bytes);
         }
         disk.transaction_start = database.get_write_start();
         Ok(())
@@ -294,10 +294,12 @@ impl IndexService {
             self.host.outputs.push_back(IndexOutput::DatabaseMissing);
             return Ok(());
         }
-        let database = &self.host.database;
+        let database = &mut self.host.database;
         let transaction = database.open()?;
         database.reservations.replace(read_reservations(&transaction)?);
-        database.has_discarded_table.set(find_discarded_table(&transaction)?.is_some());
+        let has_discarded_table = find_discarded_table(&transaction)?.is_some();
+        database.has_discarded_table.set(has_discarded_table);
+        database.is_compaction_due |= has_discarded_table;
         let stores = Store::load_all(&transaction)?;
         let root = stores.iter().find(|store| store.is_root() && is_small_group(store));
         self.host.history.loaded_volume_ids =

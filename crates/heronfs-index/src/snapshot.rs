@@ -14,6 +14,7 @@ use heronfs_proto::{BootTime, Contact};
 use rand::RngExt;
 use redb::ReadTransaction;
 
+use crate::backend::ReadAhead;
 use crate::context::{Context, Sender};
 use crate::database::{Pending, StorageResult, SyncNumber};
 use crate::node::Node;
@@ -52,6 +53,7 @@ pub(crate) struct SnapshotSender {
     namespace: Namespace,
     /// The transaction at the position of `metadata`, and the same until it has begun.
     transaction: Option<Arc<ReadTransaction>>,
+    _read_ahead: Option<Arc<ReadAhead>>,
     pending_transaction: Pending<Arc<ReadTransaction>>,
     next_page: Option<Pending<heronfs_namespace::SnapshotPage>>,
     pub(crate) metadata: SnapshotMetadata,
@@ -84,6 +86,7 @@ impl SnapshotSender {
             transfer_id: context.host.random.random(),
             namespace: node.store().get_namespace(),
             transaction: None,
+            _read_ahead: database.start_read_ahead(),
             pending_transaction,
             next_page: None,
             metadata: node.store().get_snapshot_metadata().expect("a leader has a log"),

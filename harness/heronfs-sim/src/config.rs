@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use heronfs_index::CatchUpLimits;
 use heronfs_proto::ClusterParameters;
 use heronfs_replica::ReplicaConfig;
 
@@ -29,6 +30,8 @@ pub struct SimulationConfig {
     pub client_timeout: Duration,
     /// The interval between background scrubs of each index database.
     pub index_scrub_period: Duration,
+    /// The sizes that decide how the member of an index group catches up.
+    pub catch_up_limits: CatchUpLimits,
     /// Adjusts the settings of replica control at each start of a peer.
     pub configure_replica: fn(&mut ReplicaConfig),
     /// Adds the encoded size of each message to [`crate::Counters::message_bytes`].
@@ -48,6 +51,7 @@ impl SimulationConfig {
             leave_timeout: Duration::from_secs(20),
             client_timeout: Duration::from_secs(30),
             index_scrub_period: Duration::from_secs(86_400),
+            catch_up_limits: CatchUpLimits::default(),
             configure_replica: |_| {},
             counts_message_bytes: false,
         }

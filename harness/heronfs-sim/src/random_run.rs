@@ -155,6 +155,11 @@ fn start_cluster(seed: u64, is_mild: bool) -> Simulation {
     config.disk_latency.end *= *[1, 1, 4, 20].choose(&mut random).expect("there are factors");
     config.index_scrub_period =
         Duration::from_secs(*[5, 30, 86_400].choose(&mut random).expect("there are periods"));
+    if seed % 2 == 1 {
+        // Every index counts as large.
+        config.catch_up_limits.large_record_count = 0;
+        config.catch_up_limits.retained_entry_count = 4;
+    }
     if !is_mild {
         config.client_timeout = random.random_range(Duration::from_secs(4)..config.client_timeout);
     }

@@ -5,8 +5,9 @@
 //! and a blob whose row is absent is dead. This layer remembers a checksum of each page from the
 //! time that it was written or first read. That takes 8 bytes of memory for each 4 KiB.
 
+use std::collections::BTreeSet;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use heronfs_proto::consensus::AcceptedWrites;
 use parking_lot::{Mutex, MutexGuard};
@@ -16,6 +17,17 @@ use super::{IndexFile, PAGE_BYTES};
 
 /// The size of the reads that load the file into the kernel's cache.
 const PREFETCH_BYTES: usize = 256 << 10;
+
+/// A spinning disk transfers this many bytes in about the time of a seek.
+const EXTENT_BYTES: u64 = 1 << 20;
+
+/// While one exists, the first read from each extent of the file loads the whole extent into the
+/// kernel's cache. A scan of a B-tree then costs one seek for each extent instead of one for each
+/// page, if that cache can hold the file, and otherwise one more pass over the file.
+#[derive(Debug, Default)]
+pub(crate) struct ReadAhead {
+    loaded_extents: Mutex<BTreeSet<u64>>,
+}
 
 /// A failure of a read, which btrfs and ZFS report for a wrong checksum, and a disk for a bad sector.
 #[derive(Debug, thiserror::Error)]
@@ -33,11 +45,27 @@ pub(crate) struct ChecksummedBackend {
     file: Arc<dyn IndexFile>,
     /// By page number.
     checksums: Arc<Mutex<Vec<Option<u32>>>>,
+    read_ahead: Arc<Mutex<Weak<ReadAhead>>>,
 }
 
 impl ChecksummedBackend {
     pub(crate) fn new(file: Box<dyn IndexFile>) -> Self {
-        Self { file: file.into(), checksums: Arc::default() }
+        Self { file: file.into(), checksums: Arc::default(), read_ahead: Arc::default() }
+    }
+
+    pub(crate) fn start_read_ahead(&self) -> Arc<ReadAhead> {
+        let mut current = self.read_ahead.lock();
+        let read_ahead = current.upgrade().unwrap_or_default();
+        *current = Arc::downgrade(&read_ahead);
+        read_ahead
+    }
+
+    fn read_file(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
+        let (read_ahead, extent) = (self.read_ahead.lock().upgrade(), offset / EXTENT_BYTES);
+        if read_ahead.is_some_and(|it| it.loaded_extents.lock().insert(extent)) {
+            self.file.prefetch_bytes(extent * EXTENT_BYTES..(extent + 1) * EXTENT_BYTES);
+        }
+        self.file.read(offset, out)
     }
 
     /// Makes the kernel's cache equal to the disk. A killed process leaves pages that are not yet
@@ -108,7 +136,7 @@ impl StorageBackend for ChecksummedBackend {
     }
 
     fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
-        let result = self.run_blocking(|| self.file.read(offset, out)).map_err(io::Error::from);
+        let result = self.run_blocking(|| self.read_file(offset, out)).map_err(io::Error::from);
         result.map_err(|error| io::Error::new(error.kind(), ReadError(error)))?;
         let mut checksums = self.lock_checksums(offset as usize + out.len());
         for (page_number, checksum) in hash_pages(offset as usize, out) {

@@ -84,6 +84,12 @@ impl IndexFile for DatabaseFile {
         Ok(fadvise(&self.file, byte_range.start, length, Advice::DontNeed)?)
     }
 
+    fn prefetch_bytes(&self, byte_range: Range<u64>) {
+        let length = NonZeroU64::new(byte_range.end - byte_range.start);
+        // The read that follows reports any error.
+        let _ = fadvise(&self.file, byte_range.start, length, Advice::WillNeed);
+    }
+
     fn reserve_space(&self) -> io::Result<AcceptedWrites> {
         self.reserve.resize_for(&self.file)
     }

@@ -183,6 +183,8 @@ impl IndexFile for Handle {
         Ok(())
     }
 
+    fn prefetch_bytes(&self, _: Range<u64>) {}
+
     fn reserve_space(&self) -> io::Result<AcceptedWrites> {
         Ok(self.lock()?.accepted_writes)
     }

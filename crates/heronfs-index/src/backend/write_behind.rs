@@ -92,6 +92,10 @@ impl WriteBehindBackend {
         Ok(Self { file, queue: Arc::new(Mutex::new(queue)), is_writable })
     }
 
+    pub(crate) fn get_length(&self) -> u64 {
+        self.queue.lock().current.length
+    }
+
     pub(crate) fn count_queued_pages(&self) -> usize {
         self.queue.lock().list_batches().map(|batch| batch.pages.len()).sum()
     }
@@ -127,7 +131,7 @@ impl WriteBehindBackend {
 
 impl StorageBackend for WriteBehindBackend {
     fn len(&self) -> Result<u64, BackendError> {
-        Ok(self.queue.lock().current.length)
+        Ok(self.get_length())
     }
 
     fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use heronfs_proto::consensus::{CatchUpMessage, LogEntry, LogPosition};
@@ -12,6 +13,7 @@ use heronfs_proto::{BootTime, Contact, PeerId};
 
 use super::offers::{Offers, RequestTimeout};
 use super::send_message;
+use crate::backend::ReadAhead;
 use crate::context::{Context, Sender};
 use crate::database::{Pending, StorageResult, SyncNumber};
 use crate::node::Node;
@@ -56,6 +58,8 @@ pub(super) struct EntryFetch {
     syncs: VecDeque<SyncNumber>,
     /// Whether the member has the last entry of a source, and Raft may receive that.
     has_last_entry: bool,
+    /// Present once the entries are so many that they need pages all over the file.
+    read_ahead: Option<Arc<ReadAhead>>,
 }
 
 /// Returns the position of the spare copy, unless the member's own log is at least as far.
@@ -83,6 +87,7 @@ impl EntryFetch {
             summary: None,
             syncs: VecDeque::new(),
             has_last_entry: false,
+            read_ahead: None,
         }
     }
 
@@ -123,6 +128,9 @@ impl EntryFetch {
             self.has_last_entry = is_last;
         }
         self.syncs.push_back(database.request_sync());
+        if !is_last {
+            self.read_ahead = database.start_read_ahead();
+        }
         if !self.has_last_entry && (is_last || get_position(node) == position) {
             self.drop_source(context.now);
             self.earliest_request = context.now + RETRY_DELAY;

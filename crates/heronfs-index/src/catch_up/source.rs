@@ -16,6 +16,7 @@ use redb::ReadTransaction;
 
 use super::records::MAX_SOURCE_REQUEST_COUNT;
 use super::send_message;
+use crate::backend::ReadAhead;
 use crate::context::{Context, Sender};
 use crate::database::{Pending, StorageResult};
 use crate::node::Node;
@@ -87,6 +88,8 @@ pub(crate) struct Source {
     /// By index, each with the end of its [`SELECTION_TIMEOUT`].
     snapshots: BTreeMap<u64, (SnapshotState, BootTime)>,
     leases: BTreeMap<MemberId, Lease>,
+    /// Present from the first request for records until no Raft snapshot is open.
+    read_ahead: Option<Arc<ReadAhead>>,
     /// The responses that jobs are reading.
     responses: Vec<(Contact, Pending<CatchUpMessage>)>,
 }
@@ -142,6 +145,7 @@ impl Source {
                 should_split,
             } => {
                 let Some(snapshot) = self.get_snapshot(snapshot_index).cloned() else { return };
+                self.read_ahead = context.host.database.start_read_ahead();
                 let (range, max_bytes) =
                     (range.clone(), MAX_RESPONSE_BYTES.min(max_bytes as usize));
                 let read =
@@ -190,6 +194,7 @@ impl Source {
             self.leases.values().any(|lease| lease.snapshot_index == Some(*index))
                 || !context.is_due(*deadline)
         });
+        self.read_ahead.take_if(|_| self.snapshots.is_empty());
         for (index, (state, _)) in &mut self.snapshots {
             if let SnapshotState::Opening(pending) = state
                 && let Some(snapshot) = pending.take_value()

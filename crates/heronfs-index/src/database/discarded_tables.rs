@@ -3,11 +3,14 @@
 //! redb reads every page of a table to delete it, and no other write can run meanwhile. So a table is
 //! only renamed. Each later step loads some of its pages in a read, and then removes their records.
 
+use std::sync::Arc;
+
 use redb::{
     ReadTransaction, ReadableTable, TableDefinition, TableError, TableHandle, WriteTransaction,
 };
 
 use super::{Database, Pending, StorageResult, SyncNumber, convert_error};
+use crate::backend::ReadAhead;
 
 const NAME_PREFIX: &str = "discarded-";
 /// One step deletes about this many bytes of records.
@@ -40,6 +43,7 @@ pub(crate) fn find_discarded_table(transaction: &ReadTransaction) -> StorageResu
 struct Step {
     table_name: String,
     end_key: Option<Vec<u8>>,
+    byte_count: usize,
 }
 
 fn load_step(transaction: ReadTransaction) -> StorageResult<Option<Step>> {
@@ -49,11 +53,11 @@ fn load_step(transaction: ReadTransaction) -> StorageResult<Option<Step>> {
     for row in table.iter()? {
         let (key, value) = row?;
         if byte_count >= STEP_BYTES {
-            return Ok(Some(Step { table_name, end_key: Some(key.value().to_vec()) }));
+            return Ok(Some(Step { table_name, end_key: Some(key.value().to_vec()), byte_count }));
         }
         byte_count += key.value().len() + value.value().len();
     }
-    Ok(Some(Step { table_name, end_key: None }))
+    Ok(Some(Step { table_name, end_key: None, byte_count }))
 }
 
 fn delete_records(transaction: &WriteTransaction, step: &Step) -> StorageResult {
@@ -71,6 +75,9 @@ pub(crate) struct TableDeletion {
     /// The sync that covers the last step. redb reuses its pages only after that.
     sync_number: Option<SyncNumber>,
     next_step: Option<Pending<Option<Step>>>,
+    read_ahead: Option<Arc<ReadAhead>>,
+    /// The size of the records that were deleted since the last compaction.
+    pub(crate) deleted_bytes: u64,
 }
 
 impl TableDeletion {
@@ -82,7 +89,10 @@ impl TableDeletion {
     pub(crate) fn run_due_step(&mut self, database: &Database) -> StorageResult {
         if let Some(step) = self.next_step.as_ref().and_then(Pending::take_value) {
             self.next_step = None;
+            let is_large = step.as_ref().is_some_and(|step| step.end_key.is_some());
+            self.read_ahead = is_large.then(|| database.start_read_ahead()).flatten();
             if let Some(step) = step {
+                self.deleted_bytes += step.byte_count as u64;
                 database.write(move |transaction| delete_records(transaction, &step))?;
                 database.has_discarded_table.set(true);
             }

@@ -29,6 +29,28 @@ pub fn export_pages(group: &Group) -> Vec<Vec<u8>> {
 }
 
 #[test]
+fn key_ranges_that_are_split_and_imported_in_any_order_give_the_same_state() {
+    let (source, mut copy) = (create_populated_volume(), Group::create_volume());
+    copy.namespace = Namespace::new(RingKey(1), 1);
+    let (snapshot, namespace) = (source.database.begin_read().unwrap(), &source.namespace);
+    let transaction = copy.database.begin_write().unwrap();
+    let (mut ranges, mut split_count) = (vec![(Vec::new(), None::<Vec<u8>>)], 0);
+    while let Some((start, end)) = ranges.pop() {
+        let page = namespace.export_range(&snapshot, &start, end.as_deref(), 200).unwrap();
+        assert!(page.data.len() > 1, "the range from {start:?} is empty");
+        copy.namespace.import_page(&transaction, &page.data).unwrap();
+        let Some(next) = page.next else { continue };
+        let middle = namespace.find_middle_key(&snapshot, &next, end.as_deref()).unwrap();
+        ranges.push((next, middle.clone().or(end.clone())));
+        split_count += usize::from(middle.is_some());
+        ranges.extend(middle.map(|middle| (middle, end)));
+    }
+    transaction.commit().unwrap();
+    assert!(split_count > 5);
+    assert_eq!(export_pages(&copy), export_pages(&source));
+}
+
+#[test]
 fn imported_snapshot_continues_like_its_source_and_leaves_other_slots_alone() {
     let (mut source, mut copy) = (create_populated_volume(), Group::create_volume());
     let empty_pages = export_pages(&copy);

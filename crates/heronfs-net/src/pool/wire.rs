@@ -9,7 +9,6 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
-use heronfs_proto::consensus::MessageBody;
 use heronfs_proto::control::{PeerMessage, Request, Response};
 use heronfs_proto::{FeatureLevels, Role, codec};
 use serde::{Deserialize, Serialize};
@@ -138,10 +137,8 @@ impl Frame {
             Self::Hello { .. } | Self::RevokedNames(_) | Self::Message(PeerMessage::Ring(_)) => {
                 RING_STREAM
             }
-            Self::Message(PeerMessage::Consensus(message)) => match *message.body {
-                MessageBody::SnapshotPage(_) => SNAPSHOT_STREAM,
-                _ => CONSENSUS_STREAM,
-            },
+            Self::Message(PeerMessage::Consensus(it)) if it.body.is_bulk() => SNAPSHOT_STREAM,
+            Self::Message(PeerMessage::Consensus(_)) => CONSENSUS_STREAM,
             Self::Message(_) => GOSSIP_STREAM,
             _ if bytes.len() <= MAX_FRAGMENT_BYTES => SMALL_CALL_STREAM,
             _ => LARGE_CALL_STREAM,

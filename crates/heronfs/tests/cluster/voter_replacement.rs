@@ -4,6 +4,7 @@
 //!
 //! - `HERONFS_BINARY`: the program of the peers, by default this build;
 //! - `HERONFS_FILE_COUNT`: the size of the volume, by default 1,000,000;
+//! - `HERONFS_READ_DELAY_MS`: the delay of a cold read, by default 8; use 0 on a disk that is slow itself;
 //! - `HERONFS_SCENARIOS`: some of the names in [`SCENARIOS`], separated by commas;
 //! - `HERONFS_CLUSTER_DIRECTORY`: a directory that keeps the cluster for later runs.
 
@@ -26,7 +27,6 @@ use crate::index_scale::{BATCH_LENGTH, create_batch};
 use crate::index_voters::{get_index_path, wait_for_voters};
 
 const PEER_COUNT: usize = 12;
-const READ_DELAY_MS: u32 = 8;
 const SCENARIO_TIMEOUT: Duration = Duration::from_secs(400);
 type Scenario = fn(&Benchmark);
 const SCENARIOS: [(&str, Scenario); 5] = [
@@ -175,6 +175,16 @@ impl Benchmark {
         file.write_all_at(range.as_flattened(), 8).unwrap();
     }
 
+    fn make_reads_cold(&self) {
+        for peer in 0..PEER_COUNT {
+            if let Ok(file) = fs::File::open(get_index_path(&self.cluster, peer)) {
+                rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+            }
+        }
+        let delay = std::env::var("HERONFS_READ_DELAY_MS");
+        self.set_read_delay(delay.map_or(8, |text| text.parse().unwrap()));
+    }
+
     /// Runs `action` beside a client that writes and reads random files, and prints the figures.
     fn measure_action(&self, name: &str, action: impl FnOnce() -> bool) {
         let count_events = || {
@@ -254,7 +264,7 @@ impl Benchmark {
     }
 
     fn measure_cold_reads(&self) {
-        self.set_read_delay(READ_DELAY_MS);
+        self.make_reads_cold();
         self.replace_follower("cold_reads");
     }
 
@@ -262,7 +272,7 @@ impl Benchmark {
     fn measure_shutdown(&self) {
         let mut victims = self.list_members("follower").split_off(4);
         victims.insert(2, self.list_members("leader")[0]);
-        self.set_read_delay(READ_DELAY_MS);
+        self.make_reads_cold();
         self.measure_action("shutdown", || {
             for victim in victims {
                 self.cluster.kill_peers(&[victim]);

@@ -156,6 +156,7 @@ impl Simulation {
             Box::new(IndexService::new(config, Box::new(host.disk.content.index.clone())))
         });
         service.set_feature_level(heronfs_proto::FeatureLevel::MAX);
+        service.set_catch_up_limits(self.config.catch_up_limits);
         if let Some((job, start, end)) = thread.disk_job.take_if(|(_, _, end)| *end <= self.now) {
             job.run();
             service.handle_input(now, wall_time, IndexInput::DiskJobFinished(end - start));
