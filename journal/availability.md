@@ -19,3 +19,68 @@ For 4,000 peers, 24,000 files and 200 volumes. A smaller run is checked against 
 | `weeknight-and-buildings` | 1 expected | |
 | `power-cut`, after 4 hours | 5 | 5 volumes |
 | `random-night` | 0.2 expected | No move |
+
+## Release 0.2.0 (simulated)
+
+The product's code is that of 0.2.0 with the fix of false clone reports. Each command is a release build of
+`heronfs-sim campus SIZE outage ARGUMENTS`, with seed 1 unless stated. The time is CPU time on one core of a shared Xeon. One seed is
+a small sample: three seeds of one weekend gave 15 to 39 files. No run lost a chunk or pulled one before its outage.
+
+The model's columns are for data that was written with a history, and on day one, each followed by 12 weeks of nightly repairs and voter
+replacements. The simulator omits those weeks. Without them the model has 11 files instead of 4.3 on a weeknight of day one.
+
+### Full size
+
+| arguments | files: counted, expected | model | volumes | repair | settles | time |
+|---|---|---|---|---|---|---|
+| `weeknight` | 2, 0.31 | 0.6 | 0 | 0.16 TB | 87 s | 1:52 |
+| `weeknight --day-one` | 14, 9.9 | 4.3 | 2 | 0.87 TB | 99 s | 2:32 |
+| `weekend --max-settle-seconds 1` | 254, 338 | 320, with 11 TB | 0 | 10.7 TB (see below) | not run | 5:13 |
+| `weeknight-and-buildings` | 5, 10.1 | 14 | 0 | 1.4 TB | 121 s | 2:41 |
+| `weeknight-and-buildings --day-one` | 44, 68 | 37 | 11 | 2.7 TB | 190 s | 5:31 |
+| `random-night` | 0, 0.039 | 0.13 | 0 | 1.0 TB | 26 s | 4:11 |
+
+I stopped a whole `weekend --with-return` after 11 minutes, about 55 virtual seconds after its last departure. It had pulled 2.8 TB, and the copies still
+missing made another 8.0 TB. Its repair would have taken about 30 minutes more. A profile showed the product's evaluation and
+ranking of segments at the top, and not the harness.
+
+### A tenth of the size
+
+`SIZE` is `--peers 400 --files 2400 --readers 30`. Files and bytes times 10 extrapolate to the full size. The uplinks of the 40 buildings
+are then no bottleneck, and a small ring lacks the worst neighborhoods of a large one, so these settling times are lower bounds.
+
+| arguments | files: counted, expected | model / 10 | volumes | repair | settles | time |
+|---|---|---|---|---|---|---|
+| `weekend --volumes 20 --with-return`, seeds 1 to 3 | 19, 21; 39, 32; 15, 37 | 32 | 0 | 1.0, 1.4, 1.0 TB | 181, 481, 287 s | 7:11 in all |
+| `weekend --volumes 20 --day-one` | 67, 70 | 62 | 0 | 1.5 TB | 325 s | 1:21 |
+| `holiday --volumes 20` | 88, 99 | 160, in 23 minutes | 0 | 4.7 TB | 619 s | 6:46 |
+| `holiday --volumes 20 --day-one` | 191, 205 | 190 | 0 | 5.3 TB | 714 s | 7:25 |
+| `power-cut --volumes 100 --window-seconds 1200 --max-settle-seconds 120` | 8, 16 at the end | 16 | 55 of 100 at the end | 1.8 TB | 9 s | 3:52 |
+| The same with `--day-one` | 15, 21 at the end | 18 | 67 of 100 at the end | 1.9 TB | 9 s | 3:58 |
+
+The power cut's 8 hours are compressed to 20 minutes. That leaves its files as they are, because a chunk whose holders are all off cannot be repaired, but
+it understates the repair. The model has 113 of 200 new volumes, which this confirms, and 39 after 12 weeks of voter replacements.
+
+### The Monday return misses its target
+
+| seed of the weekend above | last pull or drop | pulled | dropped | `repeated_pulls` | `later_pulls_and_drops` |
+|---|---|---|---|---|---|
+| 1 | 159 s | 0.32 TB | 1.3 TB | 5,462 | 0 |
+| 2 | **over 1,800 s** | 0.54 TB | 1.9 TB | 42,274 | 67 |
+| 3 | 300 s | 0.35 TB | 1.3 TB | 8,094 | 0 |
+
+The model did not predict either finding, and neither cause is traced. In every seed, peers pull chunks again that they had dropped. In seed 2 the surplus
+is gone after about 8 minutes, but the last 500 chunks rise from 5 copies to 6 at under one a second, which ends 34 minutes after the last return.
+
+## Release 0.2.0 (measured)
+
+`testbed/mass-failure --seed 1`, on 3 shared cores, in 3:13: 64 of 150 peers lose power at once. **26 of 100 new volumes** could be neither read nor
+written, and 80 of 300 files were unreadable, 78 of them in those volumes. The target is none. Everything was correct again once the peers had returned.
+
+The testbed's `weekend` has run only in a reduced form, with 24 peers, to check the harness.
+
+## Conclusions
+
+- The model's files and repair bytes are confirmed within a factor of about 2, and 3 for the random night. Only the random night meets its target.
+- A shutdown of 60 s or more cost no volume in any run, because a leader replaces voters in seconds. Simultaneous failures and power cuts do.
+- An uptime history at the time of the write gains 30x on a weeknight, and about 2x on a weekend or a holiday.
