@@ -8,8 +8,12 @@ from datetime import UTC, datetime
 
 import pytest
 
-from local_cluster import BINARY, TIMEOUT_S
+from local_cluster import BINARY, REPOSITORY, TIMEOUT_S
 from s3_helpers import BUCKET
+from test_s3_upgrade import start_cluster_with_s3
+from write_cluster_archive import PEER_COUNT
+
+LEVEL_2_ARCHIVE_PATH = REPOSITORY / "crates/heronfs/tests/fixtures/feature-level-2.tar.gz"
 
 
 def get_time() -> str:
@@ -133,6 +137,36 @@ def test_restored_database_gets_no_later_write_ahead_log(directory, tmp_path):
     assert list(read_tree(directory)) == ["db"]
     with closing(sqlite3.connect(directory / "db")) as connection:
         assert connection.execute("select count(*) from sample").fetchone() == (0,)
+
+
+def test_undelete_puts_no_earlier_database_beside_a_later_journal(directory):
+    directory.write_remote("db", b"first")
+    time = get_time()
+    directory.write_remote("db-wal", b"later")
+    directory.run("rm", "db")
+    assert run_restore(directory, time, command="undelete").returncode == 7
+    assert read_tree(directory) == {"db-wal": b"later"}
+
+
+def test_commands_restore_a_tree_before_finalization(tmp_path):
+    subprocess.run(["tar", "-xzf", LEVEL_2_ARCHIVE_PATH, "-C", tmp_path], check=True)
+    with start_cluster_with_s3(tmp_path, PEER_COUNT) as (cluster, s3):
+        assert json.loads(cluster.run("upgrade", "status", "--json").stdout)["feature_level"] == 2
+        s3.put_object(Bucket=BUCKET, Key="run/", Metadata={"run": "17"})
+        for name in "changed", "renamed":
+            cluster.run("put", "-", f"/data/run/{name}", input=b"good")
+        s3.delete_object(Bucket=BUCKET, Key="run/")
+        cluster.run("rm", "-r", "/data/run")
+        cluster.run("undelete", "-r", "/data/run")
+        assert s3.head_object(Bucket=BUCKET, Key="run/")["Metadata"]["run"] == "17"
+
+        time = get_time()
+        cluster.run("put", "-", "/data/run/changed", input=b"bad")
+        cluster.run("mv", "/data/run/renamed", "/data/run/other")
+        result = cluster.run("restore", "-r", "/data/run", "--at", time, "--delete", check=False)
+        assert (result.returncode, b"cannot restore /data/run/other" in result.stderr) == (3, True)
+        for name in "changed", "other":
+            assert cluster.run("cat", f"/data/run/{name}").stdout == b"good"
 
 
 def test_restore_returns_a_marker_that_was_deleted_and_keeps_the_objects(s3, directory, prefix):

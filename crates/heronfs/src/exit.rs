@@ -5,6 +5,7 @@ use std::process;
 use clap::error::ErrorKind;
 use heronfs_net::CredentialError;
 use heronfs_peer::PeerError;
+use heronfs_proto::path::RemotePath;
 
 use crate::output::{OutputError, escape_text, print_message};
 
@@ -21,7 +22,9 @@ pub const EXIT_CODE_HELP: &str = "Exit codes:
 
 const OTHER_EXIT_CODE: i32 = 1;
 const USAGE_EXIT_CODE: i32 = 2;
+const NOT_FOUND_EXIT_CODE: i32 = 3;
 const DENIED_EXIT_CODE: i32 = 6;
+const CONFLICT_EXIT_CODE: i32 = 7;
 /// Shells report a process that a signal ended as this plus the signal's number.
 pub const SIGNAL_EXIT_CODE_BASE: i32 = 128;
 
@@ -53,6 +56,17 @@ pub struct CommandFailure {
     pub cause: String,
     /// The exit code that a shell would report for it.
     pub exit_code: i32,
+}
+
+/// An entry of an earlier tree cannot be restored. The fields are its path and the cause.
+#[derive(Debug, thiserror::Error)]
+pub enum RestoreError {
+    /// The index lacks a part of its earlier state.
+    #[error("cannot restore {0}: {1}")]
+    NotRetained(RemotePath, String),
+    /// A current entry prevents it.
+    #[error("cannot restore {0}: {1}")]
+    Conflict(RemotePath, String),
 }
 
 /// Prints help, the version, or clap's message joined into one line, and exits.
@@ -100,6 +114,11 @@ fn get_exit_code(error: &anyhow::Error) -> i32 {
         SIGNAL_EXIT_CODE_BASE + signal_number
     } else if let Some(CommandFailure { exit_code, .. }) = error.downcast_ref() {
         *exit_code
+    } else if let Some(error) = error.downcast_ref() {
+        match error {
+            RestoreError::NotRetained(..) => NOT_FOUND_EXIT_CODE,
+            RestoreError::Conflict(..) => CONFLICT_EXIT_CODE,
+        }
     } else if error.is::<UsageError>()
         || matches!(error.downcast_ref(), Some(PeerError::InvalidSetting(_)))
     {

@@ -67,7 +67,7 @@ async fn restore_time(
     context: &Context,
 ) -> anyhow::Result<()> {
     let Arguments { remote, recursive, delete, dry_run, .. } = arguments;
-    let mut tree = PastTree::load(client, remote, time).await?;
+    let tree = PastTree::load(client, remote, time).await?;
     let (mut gaps, time_text) = (tree.list_gaps(remote), format_exact_time(time));
     if tree.entries.is_empty() {
         let error = build_not_retained_error(remote, format!("nothing was there at {time_text}"));
@@ -94,13 +94,13 @@ async fn restore_time(
             "removing no later entries, because the tree at that time is not fully known",
         );
     }
-    tree.current.retain(|path, _| !tree.unretained.contains_key(path));
     let policy = if *delete && is_complete { Policy::Mirror } else { Policy::Replace };
     let mut plan = Plan::new(remote, time, &tree.entries, &tree.current, policy);
     for (path, file) in &tree.entries {
         if file.metadata.recorded().attribute_change.is_some_and(|change| change.time > time) {
             let cause = format!(
-                "the mode or the modification time was set after {time_text}, and the earlier one is unknown"
+                "its mode or modification time was set after {time_text}, and the earlier one is \
+                 unknown; only its content is restored"
             );
             plan.errors.push(build_not_retained_error(&remote.with_path(path.clone()), cause));
         }

@@ -14,7 +14,7 @@ use crate::exit::UsageError;
 use crate::history::{
     AmbiguousRemoval, PastTree, Plan, Policy, TimeArgument, Tree, build_incomplete_error,
     build_not_retained_error, copy_version, find_entries, find_sequence_start, format_exact_time,
-    get_time_before, is_within_pause, list_databases, merge_markers, print_omitted_journal,
+    get_time_before, is_within_pause, list_databases, merge_markers, quote_path,
     select_last_removal, take_finished_journals, take_stale_journals,
 };
 use crate::output::{escape_text, print_message};
@@ -216,4 +216,14 @@ fn report_ambiguity(
         "files were written between the last removals in {remote}, which gives {count} possible \
          starts; nothing was restored. Select one with --at, or all removals with --within"
     ))
+}
+
+/// Prints that the journal at `path`, which existed at `time`, is not restored.
+fn print_omitted_journal(path: &RemotePath, time: UnixTime) {
+    print_message(escape_text(&format!(
+        "omitting a SQLite journal that could undo later transactions; \
+         to restore it: heronfs undelete {} --at {}",
+        quote_path(path),
+        format_exact_time(time)
+    )));
 }

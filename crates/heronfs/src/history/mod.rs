@@ -22,12 +22,13 @@ use heronfs_proto::path::{RemotePath, VolumePath};
 pub use self::journals::{list_databases, take_finished_journals, take_stale_journals};
 pub use self::markers::merge_markers;
 pub use self::past_tree::PastTree;
-pub use self::plan::{Plan, Policy, print_omitted_journal};
+pub use self::plan::{Plan, Policy};
 pub use self::restoration::copy_version;
 pub use self::selection::{
     AmbiguousRemoval, find_sequence_start, get_time_before, is_within_pause, select_last_removal,
 };
 pub use self::time::{TimeArgument, format_exact_time};
+use crate::exit::RestoreError;
 
 const MAX_CONCURRENT_REQUESTS: usize = 64;
 
@@ -62,9 +63,9 @@ pub async fn find_entries(
         .await
 }
 
-/// Returns an error with `cause` and the exit code of "not found".
+/// Reports that `path` cannot be restored because of `cause`, with the exit code of "not found".
 pub fn build_not_retained_error(path: &RemotePath, cause: impl Into<String>) -> anyhow::Error {
-    anyhow::Error::from(Error::from(IndexError::NotFound(path.to_string()))).context(cause.into())
+    RestoreError::NotRetained(path.clone(), cause.into()).into()
 }
 
 /// Reports that the tree `root` may lack versions. The index keeps no paths of discarded ones.

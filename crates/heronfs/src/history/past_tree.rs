@@ -10,6 +10,7 @@ use heronfs_client::{Client, Error};
 use heronfs_proto::index::{Entry, RenameRecord, RetiredEntry, UnixTime, VersionId};
 use heronfs_proto::path::{RemotePath, VolumePath};
 
+use super::journals::get_database_path;
 use super::markers::omit_later_marker;
 use super::{
     MAX_CONCURRENT_REQUESTS, Tree, build_incomplete_error, build_not_retained_error, find_entry,
@@ -27,10 +28,12 @@ const CURRENT_ORDER: Order = (u64::MAX, UnixTime(i64::MAX));
 pub struct PastTree {
     /// The entries at that time, the root included.
     pub entries: Tree,
-    /// The current entries, the root included.
+    /// The current entries, the root included, except those of the next two fields.
     pub current: Tree,
     /// The files that existed with a content that was not retained, and their next versions.
-    pub unretained: Tree,
+    unretained: Tree,
+    /// The other files of the SQLite databases of which one file is unretained.
+    dependent_paths: Vec<VolumePath>,
     /// The paths whose entries may have been elsewhere, because their renames have no record.
     pub uncertain_paths: BTreeSet<VolumePath>,
     /// Set if the volume has discarded versions or renames after that time.
@@ -215,7 +218,25 @@ impl PastTree {
             }
         }
         merge_markers(&mut entries, markers, |removal| removal > time);
-        Self { entries, current, unretained, uncertain_paths, discarded_until: None, time }
+        // A database and its journals are only valid together.
+        let get_group = |path: &VolumePath, entry: &Entry| {
+            get_database_path(path, entry).unwrap_or_else(|| path.clone())
+        };
+        let groups = BTreeSet::from_iter(unretained.iter().map(|(path, it)| get_group(path, it)));
+        let is_in_group = |path: &VolumePath, entry: &mut Entry| {
+            entry.is_file() && groups.contains(&get_group(path, entry))
+        };
+        current.retain(|path, entry| !is_in_group(path, entry));
+        let dependent_paths = entries.extract_if(.., is_in_group).map(|(path, _)| path).collect();
+        Self {
+            entries,
+            current,
+            unretained,
+            dependent_paths,
+            uncertain_paths,
+            discarded_until: None,
+            time,
+        }
     }
 
     /// Returns an error for each way in which [`Self::entries`] may differ from the real tree `root`.
@@ -231,6 +252,10 @@ impl PastTree {
             );
             build_not_retained_error(&path, cause)
         });
+        let dependent = self.dependent_paths.iter().map(|path| {
+            let cause = format!("another file of its SQLite database is not retained as of {time}");
+            build_not_retained_error(&root.with_path(path.clone()), cause)
+        });
         let uncertain = self.uncertain_paths.iter().map(|path| {
             let cause = format!(
                 "the entry got its path or its metadata after {time}, and the earlier one is unknown"
@@ -238,6 +263,6 @@ impl PastTree {
             build_not_retained_error(&root.with_path(path.clone()), cause)
         });
         let discarded = self.discarded_until.map(|until| build_incomplete_error(root, until));
-        unretained.chain(uncertain).chain(discarded).collect()
+        dependent.chain(unretained).chain(uncertain).chain(discarded).collect()
     }
 }

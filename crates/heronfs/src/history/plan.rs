@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use heronfs_client::{Error, has_same_content};
-use heronfs_proto::index::{Entry, IndexError, UnixTime, VersionId};
+use heronfs_client::has_same_content;
+use heronfs_proto::index::{Entry, UnixTime, VersionId};
 use heronfs_proto::path::{RemotePath, VolumePath};
 
 use super::journals::get_database_path;
 use super::{Tree, format_exact_time, iterate_ancestors, quote_path};
-use crate::output::{escape_text, print_message};
+use crate::exit::RestoreError;
 
 /// What happens to a current entry that differs from the earlier tree.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -76,9 +76,28 @@ impl Plan {
             kept_count: 0,
             errors: Vec::new(),
         };
+        // A database that is not written keeps its journals, and gets no others.
+        let keeps_database = |database: &VolumePath| match policy {
+            Policy::Keep => true,
+            Policy::Replace => !earlier.contains_key(database),
+            Policy::Mirror => false,
+        };
+        let journaled_databases = BTreeSet::from_iter(
+            (current.iter().filter(|(path, entry)| is_other_file(entry, earlier.get(path))))
+                .filter_map(|(path, entry)| get_database_path(path, entry))
+                .filter(|database| policy == Policy::Keep && !current.contains_key(database)),
+        );
         for (path, entry) in earlier {
-            if policy == Policy::Keep && has_other_database(path, entry, earlier, current) {
-                print_omitted_journal(&root.with_path(path.clone()), time);
+            let has_other_database = get_database_path(path, entry).is_some_and(|database| {
+                keeps_database(&database)
+                    && current
+                        .get(&database)
+                        .is_some_and(|it| is_other_file(it, earlier.get(&database)))
+            });
+            if has_other_database && is_other_file(entry, current.get(path)) {
+                plan.add_conflict(path, "its SQLite database has other content".to_owned());
+            } else if entry.is_file() && journaled_databases.contains(path) {
+                plan.add_conflict(path, "its SQLite journal has other content".to_owned());
             } else if plan.is_below_written_file(path) {
                 plan.skipped_count += usize::from(!entry.is_directory());
             } else {
@@ -121,7 +140,7 @@ impl Plan {
                     return self.skipped_count += 1;
                 }
                 (_, _, Policy::Keep) | (false, true, Policy::Replace) => {
-                    return self.errors.push(self.build_conflict_error(path, entry, current));
+                    return self.add_conflict(path, self.describe_conflict(path, entry, current));
                 }
                 (false, false, _) => {}
                 _ => {
@@ -167,41 +186,24 @@ impl Plan {
         }
     }
 
-    fn build_conflict_error(
-        &self,
-        path: &VolumePath,
-        entry: &Entry,
-        current: &Entry,
-    ) -> anyhow::Error {
-        let path = self.root.with_path(path.clone());
-        let cause = match (entry.is_directory(), current.is_directory()) {
-            (true, _) => "cannot restore a directory where a file is".to_owned(),
-            (_, true) => "cannot restore a file where a directory is".to_owned(),
+    fn add_conflict(&mut self, path: &VolumePath, cause: String) {
+        self.errors.push(RestoreError::Conflict(self.root.with_path(path.clone()), cause).into());
+    }
+
+    fn describe_conflict(&self, path: &VolumePath, entry: &Entry, current: &Entry) -> String {
+        match (entry.is_directory(), current.is_directory()) {
+            (true, _) => "a file has the path of this directory".to_owned(),
+            (_, true) => "a directory has the path of this file".to_owned(),
             _ => format!(
-                "keeping a file with other content; to replace it: heronfs restore {} --at {}",
-                quote_path(&path),
+                "it exists with other content; to replace it: heronfs restore {} --at {}",
+                quote_path(&self.root.with_path(path.clone())),
                 format_exact_time(self.time.max(entry.created))
             ),
-        };
-        anyhow::Error::from(Error::from(IndexError::AlreadyExists(path.to_string()))).context(cause)
+        }
     }
 }
 
-/// Returns whether `entry` is a journal whose database exists with other content than in `earlier`.
-fn has_other_database(path: &VolumePath, entry: &Entry, earlier: &Tree, current: &Tree) -> bool {
-    let Some(database) = get_database_path(path, entry) else { return false };
-    !current.contains_key(path)
-        && current.get(&database).is_some_and(|current| {
-            current.is_file() && earlier.get(&database).is_none_or(|it| !is_identical(it, current))
-        })
-}
-
-/// Prints that the journal at `path`, which existed at `time`, is not restored.
-pub fn print_omitted_journal(path: &RemotePath, time: UnixTime) {
-    print_message(escape_text(&format!(
-        "omitting a SQLite journal that could undo later transactions; \
-         to restore it: heronfs undelete {} --at {}",
-        quote_path(path),
-        format_exact_time(time)
-    )));
+/// Returns whether `entry` is a file whose content `other` does not have.
+fn is_other_file(entry: &Entry, other: Option<&Entry>) -> bool {
+    entry.is_file() && other.is_none_or(|other| !is_identical(entry, other))
 }

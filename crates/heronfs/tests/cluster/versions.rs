@@ -3,14 +3,18 @@
 mod model;
 
 use std::fs;
+use std::io::Read;
 use std::process::Stdio;
 
-use heronfs_proto::index::CommandId;
+use heronfs_client::WriteOptions;
+use heronfs_proto::index::{CommandId, OpenFileCommit, OpenFileId};
 use rustix::fs::{CWD, Mode, mkfifoat};
 
 use self::model::remove_entries;
 use crate::administration::create_admin_client;
-use crate::fixture::{KillOnDrop, TestCluster, inspect_process, wait_until};
+use crate::fixture::{
+    CHUNK_BYTES, KillOnDrop, TestCluster, generate_content, inspect_process, wait_until,
+};
 
 #[test]
 fn replaced_version_can_be_read_and_restored() {
@@ -310,6 +314,42 @@ fn undelete_joins_an_interrupted_removal_and_its_repeat_only_by_their_ids() {
             assert_eq!(cluster.list_paths(directory), paths);
             cluster.assert_content(&paths[0], b"rewritten");
         }
+    }
+}
+
+#[test]
+fn read_of_a_superseded_version_finishes_and_restore_leaves_its_database_alone() {
+    let (cluster, runtime) = (TestCluster::start(3), tokio::runtime::Runtime::new().unwrap());
+    let client = create_admin_client(&cluster, &runtime);
+    let journal = "/data/run/db-wal".parse().unwrap();
+    let commit_implicitly = |content: &[u8]| {
+        let open_file = Some(OpenFileCommit { open_file_id: OpenFileId(1), is_implicit: true });
+        let options = WriteOptions { open_file, ..WriteOptions::default() };
+        runtime.block_on(client.put(&journal, content, options)).unwrap();
+    };
+    for name in ["db", "db-wal", "notes"] {
+        cluster.put(&format!("/data/run/{name}"), b"first");
+    }
+    // Larger than the pipe, so `cat` is still running at the replacement.
+    let content = generate_content("superseded", 16 * CHUNK_BYTES);
+    commit_implicitly(&content);
+    let time = humantime::format_rfc3339_nanos(std::time::SystemTime::now()).to_string();
+    let mut command = cluster.build_command(&["cat", "/data/run/db-wal"]);
+    let (mut reader, mut first_byte) = (command.stdout(Stdio::piped()).spawn().unwrap(), [0]);
+    reader.stdout.as_mut().unwrap().read_exact(&mut first_byte).unwrap();
+    commit_implicitly(b"last");
+    for name in ["db", "notes"] {
+        cluster.put(&format!("/data/run/{name}"), b"last");
+    }
+    assert!(reader.wait_with_output().unwrap().stdout == content[1..]);
+    let versions = cluster.run(&["versions", "--json", "/data/run/db-wal"]).expect_json_lines();
+    assert_eq!(Vec::from_iter(versions.iter().map(|version| &version["size"])), [4, 5]);
+
+    let finished = cluster.run(&["restore", "-r", "/data/run", "--at", &time, "--delete"]);
+    assert!(finished.get_stderr().contains("/data/run/db-wal: the file was open for writing"));
+    assert_eq!(finished.exit_code(), Some(3));
+    for (name, expected) in [("db", "last"), ("db-wal", "last"), ("notes", "first")] {
+        cluster.assert_content(&format!("/data/run/{name}"), expected.as_bytes());
     }
 }
 

@@ -9,7 +9,7 @@ use heronfs_client::{Client, WriteOptions};
 use heronfs_proto::Hash;
 use heronfs_proto::hash_tree::hash_content;
 use heronfs_proto::index::{CommandId, Condition, Mutation, Outcome, RemoveMode};
-use heronfs_proto::path::{Name, RemotePath};
+use heronfs_proto::path::{Name, RemotePath, VolumePath};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
@@ -39,15 +39,16 @@ pub async fn remove_entries(
         command_id,
     };
     // The removal of these directories uses up the work budget of the request.
-    let mut mutations = Vec::from_iter((0..24).map(|number| {
-        Mutation::CreateDirectory {
-            destination: format!("padding/{number}{}", "/d".repeat(48))
-                .parse::<heronfs_proto::path::VolumePath>()
-                .unwrap()
-                .into(),
-            attributes: Default::default(),
-        }
-    }));
+    let mut mutations =
+        Vec::from_iter(
+            (0..24).map(|number| Mutation::CreateDirectory {
+                destination: format!("padding/{number}{}", "/d".repeat(48))
+                    .parse::<VolumePath>()
+                    .unwrap()
+                    .into(),
+                attributes: Default::default(),
+            }),
+        );
     mutations.push(build_removal("padding".parse().unwrap(), None));
     let padding_count = mutations.len();
     mutations.extend(vec![build_removal(path.path.clone(), command_id); batch_count]);
@@ -60,7 +61,9 @@ pub async fn remove_entries(
         )
         .await
         .unwrap();
-    assert!(matches!(outcomes[padding_count], Ok(Outcome::Removed { entry_count: ..=4, .. })));
+    let [.., padding, first] = &outcomes[..=padding_count] else { unreachable!() };
+    assert!(matches!(padding, Ok(Outcome::Removed { is_complete: false, .. })), "{padding:?}");
+    assert!(first.is_ok(), "{first:?}");
     outcomes[padding_count..]
         .iter()
         .any(|it| matches!(it, Ok(Outcome::Removed { is_complete: true, .. })))
