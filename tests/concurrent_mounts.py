@@ -163,7 +163,6 @@ class Workload:
     def rotate_file(self, directory: Path) -> None:
         path = directory / "rotated"
         for _ in self.iterate_steps():
-            # Only a reader that opens a file without a writer uses the page cache.
             time.sleep(0.01)
             with open(path, "ab", buffering=0) as file:
                 file.write(b"x" * random.randint(1, 20_000))

@@ -8,11 +8,8 @@ from functools import partial
 import pytest
 
 from local_cluster import start_cluster
-from lock_helpers import LockProcess
-from mount_helpers import MIB, create_directory
-from s3_helpers import BUCKET, list_keys
-from test_mount_asynchronous_io import CURRENT_POSITION, IORING_OP_READ, run_io_uring
-from test_mount_open_files import RWF_NOAPPEND
+from mount_helpers import MIB
+from s3_helpers import BUCKET
 from test_s3_mapping import get_content_headers
 from test_s3_upgrade import ARCHIVE_PATH
 
@@ -45,61 +42,6 @@ def test_locked_file_is_not_replaced_by_another_client(s3, directory, prefix, wr
         else:
             s3.put_object(Bucket=BUCKET, Key=f"{prefix}/file", Body=b"new")
         check_equal(directory.read_remote("file"), b"old")
-
-
-@expect_failure(reason="a request of the kernel lacks the flags of `pwritev2`")
-def test_write_of_a_hidden_caller_that_must_not_append_is_not_appended(
-    cluster, isolated_mount, prefix
-):
-    directory = create_directory(cluster, isolated_mount, prefix)
-    with LockProcess() as writer:
-        descriptor = writer.open_file(directory / "file", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
-        assert writer.run_call("ftruncate", descriptor, 4) is None
-        assert writer.run_call("pwritev", descriptor, [b"AB"], 0, RWF_NOAPPEND) in (2, "ENOTSUP")
-        assert writer.run_call("close", descriptor) is None
-    check_equal(len(directory.read_remote("file")), 4)
-
-
-@expect_failure(reason="the commit of a removed file ends a sequence of removals")
-def test_undelete_restores_a_tree_whose_removal_a_commit_overlapped(directory):
-    for name in "first", "second":
-        directory.write_remote(f"tree/{name}", b"content")
-    (directory / "tree/first").unlink()
-    (directory / "tree/output").write_bytes(b"output")
-    for name in "second", "output":
-        (directory / "tree" / name).unlink()
-    directory.run("undelete", "tree", "-r")
-    assert directory.has_remote("tree/output")
-    check_equal(directory.has_remote("tree/first"), True)
-
-
-@expect_failure(reason="Linux does not advance the position")
-def test_io_uring_reads_at_the_current_position_follow_each_other(directory):
-    directory.write_remote("file", b"ab")
-    buffers = [bytearray(1), bytearray(1)]
-    with open(os.open(directory / "file", os.O_RDONLY | os.O_DIRECT), "rb") as file:
-        for buffer in buffers:
-            assert run_io_uring(IORING_OP_READ, file.fileno(), buffer, CURRENT_POSITION) == 1
-    check_equal(b"".join(buffers), b"ab")
-
-
-@expect_failure(reason="a directory that outlives its marker loses the marker's metadata")
-@pytest.mark.parametrize("origin", ["mkdir", "mount"])
-def test_undelete_restores_the_marker_of_a_directory_that_outlived_it(
-    s3, directory, prefix, origin
-):
-    if origin == "mkdir":
-        directory.run("mkdir", "tree")
-    s3.put_object(Bucket=BUCKET, Key=f"{prefix}/tree/", Metadata={"run": "17"})
-    if origin == "mount":
-        (directory / "tree/file").write_bytes(b"content")
-    else:
-        directory.write_remote("tree/file", b"content")
-    s3.delete_object(Bucket=BUCKET, Key=f"{prefix}/tree/")
-    directory.run("rm", "tree", "-r")
-    directory.run("undelete", "tree", "-r")
-    assert directory.read_remote("tree/file") == b"content"
-    check_equal(list_keys(s3, f"{prefix}/tree"), [f"{prefix}/tree/", f"{prefix}/tree/file"])
 
 
 @pytest.mark.parametrize(

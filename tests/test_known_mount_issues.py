@@ -55,13 +55,11 @@ def test_sendfile_misses_no_append_while_the_daemon_is_paused(results_after_paus
     check_equal(results_after_pause[0] == b"", False)
 
 
-@expect_failure(reason="the watchdog drops the pinned pages at the end of their lease")
 def test_pause_of_the_daemon_keeps_the_destination_of_an_asynchronous_read(results_after_pause):
     _, byte_count, output = results_after_pause
     check_equal(byte_count < 0 or output.startswith(CONTENT), True)
 
 
-@expect_failure(reason="the writeback that the parts wait for is queued behind them")
 @pytest.mark.skipif(os.geteuid() != 0, reason="a mount of fusectl needs root")
 def test_asynchronous_write_in_more_parts_than_max_background_completes(
     cluster, directory, prefix, tmp_path
@@ -85,14 +83,11 @@ def test_asynchronous_write_in_more_parts_than_max_background_completes(
         assert mapping[0] == b"a"
         with pause_processes([daemon.pid]):
             write = pool.submit(run_asynchronous_io, "pwrite", descriptor, bytearray(8 * MIB), MIB)
-            pattern = "fuse_get_req|fuse_simple_background"
-            wait_until(lambda: count_waiting_threads(os.getpid(), pattern), "the fifth part")
+            pattern = "request_wait_answer|fuse_get_req|fuse_simple_background"
+            wait_until(lambda: count_waiting_threads(os.getpid(), pattern), "the write")
             # Unlike a store, this lets other threads run during a page fault.
             pool.submit(os.preadv, zeros.fileno(), [mapping], 0).result(TIMEOUT_S)
-        is_complete = bool(wait([write], 2).done)
-        limit_path.write_text("100")
         assert write.result(TIMEOUT_S) == 8 * MIB
-    check_equal(is_complete, True)
 
 
 @expect_failure(reason="a child's `close` of an inherited descriptor looks like any other")

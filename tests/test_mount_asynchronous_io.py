@@ -1,13 +1,13 @@
-"""Reads and writes by io_uring and AIO, whose parts the kernel sends at once."""
+"""Reads and writes by io_uring and AIO."""
 
 import ctypes
 import errno
+import fcntl
 import mmap
 import os
 import signal
 import struct
 import subprocess
-import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -21,6 +21,7 @@ from mount_helpers import (
     run_asynchronous_io,
 )
 from test_mount_concurrent_reads import kill_on_failure
+from test_mount_pinned_pages import SOURCE_FLAGS
 
 IORING_OP_READ, IORING_OP_WRITE = 22, 23
 CURRENT_POSITION = -1
@@ -55,13 +56,23 @@ def test_io_uring_read_stops_at_the_end_of_the_file(directory, flags):
     assert buffer[:byte_count] == b"abc"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Linux does not advance the position")
-def test_io_uring_writes_at_the_current_position_follow_each_other(directory):
+@pytest.mark.parametrize("flags", [os.O_WRONLY, os.O_RDWR, os.O_WRONLY | os.O_DIRECT])
+def test_io_uring_writes_at_the_current_position_follow_each_other(directory, flags):
     directory.write_remote("file", b"xx")
-    with open(os.open(directory / "file", os.O_WRONLY), "wb") as file:
+    with open(os.open(directory / "file", flags), "wb") as file:
         for content in b"a", b"b":
             run_io_uring(IORING_OP_WRITE, file.fileno(), bytearray(content), CURRENT_POSITION)
     assert directory.read_remote("file") == b"ab"
+
+
+@pytest.mark.parametrize("flags", SOURCE_FLAGS.values(), ids=SOURCE_FLAGS)
+def test_io_uring_reads_at_the_current_position_follow_each_other(directory, flags):
+    directory.write_remote("file", b"ab")
+    buffers = [bytearray(1), bytearray(1)]
+    with open(os.open(directory / "file", flags), "rb") as file:
+        for buffer in buffers:
+            assert run_io_uring(IORING_OP_READ, file.fileno(), buffer, CURRENT_POSITION) == 1
+    assert b"".join(buffers) == b"ab"
 
 
 @pytest.mark.parametrize("flags", [os.O_WRONLY, os.O_RDWR | os.O_DIRECT])
@@ -73,23 +84,9 @@ def test_failed_io_uring_write_keeps_the_append_of_another_host(directory, secon
     assert directory.read_remote("file") == b"ab"
 
 
-@pytest.fixture
-def hidden_system_call():
-    """Hide the system call of this thread and nothing else, as Yama does."""
-    if os.geteuid() != 0:
-        pytest.skip("a bind mount needs root")
-    path = f"/proc/{threading.get_native_id()}/syscall"
-    subprocess.run(["mount", "--bind", os.devnull, path], check=True)
-    yield
-    subprocess.run(["umount", "--lazy", path], check=True)
-
-
-@pytest.mark.parametrize("is_hidden", [False, True])
 def test_ftruncate_to_the_known_length_removes_the_append_of_another_host(
-    directory, second_directory, request, is_hidden
+    directory, second_directory
 ):
-    if is_hidden:
-        request.getfixturevalue("hidden_system_call")
     directory.write_remote("file", b"a")
     with open(directory / "file", "r+b", 0) as file:
         append_bytes(second_directory / "file", b"b")
@@ -99,14 +96,16 @@ def test_ftruncate_to_the_known_length_removes_the_append_of_another_host(
 
 @pytest.mark.parametrize("error", [errno.EFBIG, errno.EFAULT], ids=errno.errorcode.get)
 @pytest.mark.parametrize("interface", ["aio", "io_uring"])
-def test_failed_write_in_a_hidden_system_call_keeps_the_append_of_another_host(
-    directory, second_directory, hidden_system_call, interface, error
+@pytest.mark.parametrize("flag", [os.O_DIRECT, os.O_APPEND], ids=["O_DIRECT", "O_APPEND"])
+def test_failed_direct_write_keeps_the_append_of_another_host(
+    directory, second_directory, interface, error, flag
 ):
     directory.write_remote("file", b"a")
     # The kernel refuses an unmapped buffer without a request.
     unmapped_buffer = (ctypes.c_char * 1).from_address(1)
     buffer, offset = (bytearray(1), 1 << 62) if error == errno.EFBIG else (unmapped_buffer, 1)
-    with open(os.open(directory / "file", os.O_WRONLY | os.O_DIRECT), "wb", 0) as file:
+    with open(os.open(directory / "file", os.O_WRONLY | flag & os.O_APPEND), "wb", 0) as file:
+        fcntl.fcntl(file, fcntl.F_SETFL, flag & os.O_DIRECT)
         append_bytes(second_directory / "file", b"b")
         if interface == "aio":
             assert run_asynchronous_io("pwrite", file.fileno(), buffer, offset) == -error
@@ -141,23 +140,17 @@ def test_extension_in_over_64_parts_completes_beside_a_modified_mapping(
     assert is_intact
 
 
-def test_signal_ends_a_direct_read_of_a_cached_file_in_an_outage(tmp_path):
+def test_signal_ends_a_direct_read_in_an_outage(tmp_path):
     path = tmp_path / "mount/data/file"
     with start_cluster(tmp_path / "cluster", peer_count=3) as cluster:
         cluster.run("put", "-", "/data/file", input=os.urandom(8 * MIB))
         with (
             cluster.start_mount(tmp_path / "mount"),
-            open(path, "rb") as file,
-            mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY) as mapping,
+            open(os.open(path, os.O_RDONLY | os.O_DIRECT), "rb") as source,
+            pause_processes(cluster.list_peer_process_ids()),
+            subprocess.Popen(["dd", "bs=8M", "of=/dev/null"], stdin=source) as reader,
         ):
-            # A cached page makes later readers use the page cache.
-            mapping.read(1)
-            with (
-                open(os.open(path, os.O_RDONLY | os.O_DIRECT), "rb") as source,
-                pause_processes(cluster.list_peer_process_ids()),
-                subprocess.Popen(["dd", "bs=8M", "of=/dev/null"], stdin=source) as reader,
-            ):
-                pattern = "request_wait_answer|fuse"
-                wait_until(lambda: count_waiting_threads(reader.pid, pattern), "the read")
-                reader.kill()
-                assert reader.wait(20) == -signal.SIGKILL
+            pattern = "request_wait_answer|fuse|folio_wait"
+            wait_until(lambda: count_waiting_threads(reader.pid, pattern), "the read")
+            reader.kill()
+            assert reader.wait(20) == -signal.SIGKILL

@@ -35,16 +35,20 @@ def test_appends_of_two_mounts_land_exactly_once(directory, second_directory, in
     assert sorted(lines, key=lambda line: line[0]) == expected
 
 
-def test_only_a_reader_of_relocated_bytes_becomes_stale(directory, second_directory):
+@pytest.mark.parametrize("is_read", [False, True])
+def test_reader_becomes_stale_only_if_relocated_bytes_were_read(
+    directory, second_directory, is_read
+):
     path = directory / "log"
     directory.write_remote("log", b"base ")
-    with open(path, "ab", buffering=0) as writer, open(path) as head, open(path) as tail:
+    with open(path, "ab", buffering=0) as writer, open(path) as reader:
+        assert os.pread(reader.fileno(), 5, 0) == b"base "
         writer.write(b"local")
-        assert os.pread(head.fileno(), 5, 0) == b"base "
-        assert os.pread(tail.fileno(), 5, 5) == b"local"
+        assert not is_read or os.pread(reader.fileno(), 5, 5) == b"local"
         append_bytes(second_directory / "log", b"remote ")
-        assert path.read_bytes() == os.pread(head.fileno(), 99, 0) == b"base remote local"
-        assert is_stale(tail.fileno())
+        assert path.read_bytes() == b"base remote local"
+        assert is_stale(reader.fileno()) == is_read
+        assert is_read or os.pread(reader.fileno(), 99, 0) == b"base remote local"
         writer.write(b"!")
     assert directory.read_remote("log") == b"base remote local!"
 
@@ -344,7 +348,8 @@ def test_failed_commits_are_reported_and_kept_for_recovery(cluster, prefix, tmp_
         assert [stat.S_IMODE(path.stat().st_mode) for path in (copy, copy.parent)] == [0o600, 0o700]
         assert str(copy) in capfd.readouterr().err
         with expect_errno(errno.ENOSPC):
-            (volume / "edited").write_bytes(bytes(600_000))
+            # The kernel would end a request at a page of its source that is not resident.
+            (volume / "edited").write_bytes(b"x" * 600_000)
         assert (volume / "edited").read_bytes() == b"second"
         copy.unlink()
         (volume / "edited").write_bytes(bytes(600_000))

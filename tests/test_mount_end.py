@@ -79,7 +79,8 @@ def test_forced_unmount_commits_no_file_that_is_closed_just_afterwards(daemon, d
         file = stack.enter_context(open(directory / "mapped", "r+b"))
         stack.enter_context(mmap.mmap(file.fileno(), 0))[:1] = b"S"
         # This writes the page back, and commits nothing.
-        assert os.pread(file.fileno(), 1, 0) == b"S"
+        offset, write_and_wait = ctypes.c_long(0), 7
+        assert ctypes.CDLL(None).sync_file_range(file.fileno(), offset, offset, write_and_wait) == 0
         stack.callback(os.close, os.open(directory / "truncated", os.O_WRONLY | os.O_TRUNC))
         with pause_processes([daemon.pid]), suppress(OSError):
             # A child process would close its copy of the descriptor, which commits.

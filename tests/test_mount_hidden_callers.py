@@ -8,6 +8,7 @@ import pytest
 from local_cluster import pause_processes, wait_until
 from lock_helpers import LockProcess
 from mount_helpers import LEASE_BOUND_S, append_bytes, create_directory, wait_for_request
+from test_mount_open_files import RWF_NOAPPEND
 
 
 @pytest.fixture
@@ -24,6 +25,15 @@ def test_lock_on_a_shortened_file_gives_appends_the_current_end(directory, secon
         assert holder.run_call("pwritev", descriptor, [b"c"], 0, os.RWF_APPEND) == 1
         assert holder.run_call("close", descriptor) is None
     assert directory.read_remote("file") == b"aaac"
+
+
+def test_write_that_must_not_append_is_not_appended(directory):
+    with LockProcess() as writer:
+        descriptor = writer.open_file(directory / "file", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+        assert writer.run_call("ftruncate", descriptor, 4) is None
+        assert writer.run_call("pwritev", descriptor, [b"AB"], 0, RWF_NOAPPEND) == "ENOTSUP"
+        assert writer.run_call("close", descriptor) is None
+    assert len(directory.read_remote("file")) == 4
 
 
 def test_parent_of_a_path_descriptor_follows_the_move_of_another_client(
@@ -56,7 +66,9 @@ def test_fatal_signal_ends_the_wait_for_the_cluster(cluster, directory):
                 pytest.fail("the killed caller still waits")
 
 
-@pytest.mark.xfail(strict=True, raises=OSError, reason="a failed AIO write sends the same request")
+@pytest.mark.xfail(
+    strict=True, raises=OSError, reason="a failed direct write sends the same request"
+)
 def test_ftruncate_to_the_known_length_succeeds_after_the_append_of_another_host(
     directory, second_directory
 ):

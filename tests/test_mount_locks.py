@@ -16,7 +16,7 @@ import h5py
 import pytest
 
 from local_cluster import TIMEOUT_S, wait_until
-from lock_helpers import LOCK_KINDS, LockProcess, set_lock, wait_for_lock
+from lock_helpers import LOCK_KINDS, LockProcess, run_local_call, set_lock, wait_for_lock
 from mount_helpers import READ_METHODS, ByteReader, expect_errno, is_stale, run_shell
 
 
@@ -224,10 +224,45 @@ def test_reader_without_a_lock_does_not_follow_a_grant(paths, method):
         assert reader.read_byte() == "a"
         replace_under_lock(paths[1], b"bb")
         fcntl.flock(file, fcntl.LOCK_SH)
-        assert file.read() == b"bb"
+        # Only `pread` would not get the holder's pages.
+        assert run_local_call("pread", file.fileno(), 9, 0) == (
+            b"bb" if method == "pread" else "ESTALE"
+        )
         with ByteReader(paths[0], method) as new_reader:
             assert new_reader.read_byte() == "b"
         assert reader.read_byte(1) == reader.stale_result
+        reader.stdin.close()
+        reader.wait(TIMEOUT_S)
+        assert file.read() == b"bb"
+
+
+@pytest.mark.parametrize(
+    "mapping_time",
+    [
+        "before the grant",
+        pytest.param(
+            "under the lock", marks=pytest.mark.xfail(strict=True, reason="`mmap` sends no request")
+        ),
+        "after the release",
+    ],
+)
+def test_mapping_of_a_reader_without_a_lock_does_not_follow_a_grant(paths, processes, mapping_time):
+    reader = processes[0]
+    paths[0].write_bytes(b"a")
+    descriptor = reader.open_file(paths[0], os.O_RDONLY)
+    assert reader.run_call("pread", descriptor, 1, 0) == b"a"
+    if mapping_time == "before the grant":
+        assert reader.run_call("read_mapped_byte", descriptor) == b"a"
+    with open(paths[0], "rb") as file:
+        replace_under_lock(paths[1], b"b")
+        fcntl.flock(file, fcntl.LOCK_SH)
+        assert run_local_call("pread", file.fileno(), 1, 0) in (b"b", "ESTALE")
+        if mapping_time == "after the release":
+            fcntl.flock(file, fcntl.LOCK_UN)
+            assert paths[0].read_bytes() == b"b"
+        reader.start_call("read_mapped_byte", descriptor)
+        reader.stdin.close()
+        assert reader.wait(TIMEOUT_S) == -signal.SIGBUS
 
 
 def test_writer_without_a_lock_fails_until_it_takes_one(paths):

@@ -1,6 +1,5 @@
-"""A read into a shared mapping, whose pages the kernel has pinned until the daemon's reply."""
+"""A read into a shared mapping, whose pages the kernel drops while the read waits for a daemon."""
 
-import errno
 import mmap
 import os
 import re
@@ -27,7 +26,12 @@ from mount_helpers import (
 
 CONTENT = b"a" * mmap.PAGESIZE
 NEEDS_ROOT = pytest.mark.skipif(os.geteuid() != 0, reason="a PID namespace needs root")
-UNKNOWN_DESTINATION = pytest.mark.xfail(strict=True, reason="the destination is unknown")
+SOURCE_FLAGS = {
+    "read-only": os.O_RDONLY,
+    "read-write": os.O_RDWR,
+    "append": os.O_RDWR | os.O_APPEND,
+    "direct": os.O_RDONLY | os.O_DIRECT,
+}
 
 
 def start_read(pool: ThreadPoolExecutor, read: Callable[[], int]) -> Future[int]:
@@ -82,7 +86,6 @@ def test_stat_after_a_change_keeps_the_destination_of_a_read(directory, read_fro
     assert directory.read_remote("moved/file").startswith(CONTENT)
 
 
-@pytest.mark.xfail(strict=True, reason="a mount does not see the reads of another file system")
 def test_second_mapping_keeps_the_destination_of_a_read_from_another_mount(
     directory, read_from_second_mount
 ):
@@ -146,9 +149,11 @@ class MappedRead:
 
 
 @contextmanager
-def prepare_read(output_path: Path, mode: str = "w+b") -> Iterator[MappedRead]:
+def prepare_read(
+    output_path: Path, mode: str = "w+b", flags: int = os.O_RDONLY
+) -> Iterator[MappedRead]:
     with (
-        open(output_path.with_name("input"), "rb", buffering=0) as source,
+        open(os.open(output_path.with_name("input"), flags), "rb", buffering=0) as source,
         open(output_path, mode, buffering=0) as output,
         ThreadPoolExecutor(1) as pool,
     ):
@@ -168,10 +173,13 @@ def prepare_read(output_path: Path, mode: str = "w+b") -> Iterator[MappedRead]:
     ],
     ids=["mmap", "ftruncate", "pwrite"],
 )
+@NEEDS_ROOT
+@pytest.mark.parametrize("flags", SOURCE_FLAGS.values(), ids=SOURCE_FLAGS)
 def test_kernel_invalidation_keeps_the_destination_of_a_read(
-    own_cluster, tmp_path, prefix, interfere, expected_rest
+    own_cluster, tmp_path, prefix, interfere, expected_rest, flags
 ):
-    with own_cluster.start_mount(tmp_path), prepare_read(tmp_path / "data" / prefix) as read:
+    path = tmp_path / "data" / prefix
+    with start_isolated_mount(own_cluster, tmp_path), prepare_read(path, flags=flags) as read:
         with pause_processes(own_cluster.list_peer_process_ids()):
             result = read.start(memoryview(read.mapping)[:100])
             # The `close` of a second mapping would wait for the peers.
@@ -182,7 +190,6 @@ def test_kernel_invalidation_keeps_the_destination_of_a_read(
     assert own_cluster.run("cat", f"/data/{prefix}").stdout == CONTENT[:100] + expected_rest
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`/proc` does not show its buffer")
 def test_second_mapping_keeps_the_destination_of_an_asynchronous_read(
     own_cluster, tmp_path, prefix
 ):
@@ -215,9 +222,7 @@ def test_read_into_a_page_keeps_the_bytes_that_another_mount_reads_into_it(
 
 
 @NEEDS_ROOT
-def test_end_of_a_lease_loses_no_read_and_fails_only_those_of_invisible_processes(
-    own_cluster, tmp_path
-):
+def test_end_of_a_lease_loses_no_read(own_cluster, tmp_path):
     with ExitStack() as stack:
         daemons = [stack.enter_context(own_cluster.start_mount(tmp_path / name)) for name in "abc"]
         stack.enter_context(start_isolated_mount(own_cluster, tmp_path / "d"))
@@ -229,24 +234,16 @@ def test_end_of_a_lease_loses_no_read_and_fails_only_those_of_invisible_processe
         with pause_processes(own_cluster.list_peer_process_ids()):
             results = [read.start(read.mapping) for read in (paused, waiting)]
             results.append(unrelated.start(bytearray(len(CONTENT))))
-            invisible_result = invisible.start(invisible.mapping)
+            results.append(invisible.start(invisible.mapping))
             with pause_processes([daemons[0].pid]):
                 time.sleep(LEASE_BOUND_S)
-        assert [result.result() for result in results] == [len(CONTENT)] * 3
-        assert invisible_result.exception().errno == errno.ESTALE
-    for name in "ab":
+        assert [result.result() for result in results] == [len(CONTENT)] * 4
+    for name in "abd":
         assert own_cluster.run("cat", f"/data/{name}").stdout == CONTENT + bytes(len(CONTENT))
 
 
 @NEEDS_ROOT
-@pytest.mark.parametrize(
-    "case",
-    [
-        "output first",
-        pytest.param("source first", marks=UNKNOWN_DESTINATION),
-        pytest.param("source with a writer", marks=UNKNOWN_DESTINATION),
-    ],
-)
+@pytest.mark.parametrize("case", ["output first", "source first", "source with a writer"])
 def test_second_mapping_keeps_the_destination_of_an_invisible_process(
     own_cluster, tmp_path, prefix, case
 ):

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from local_cluster import TIMEOUT_S, pause_processes, start_cluster, wait_until
 from mount_helpers import MIB, count_waiting_threads, find_watchdog
-from test_mount_concurrent_reads import count_queued_bytes, open_input_and_mapping
+from test_mount_concurrent_reads import count_queued_bytes
 
 FILE_COUNT = 8
 
@@ -49,26 +49,6 @@ def test_restart_does_not_repeat_a_truncation(cluster, directory, prefix, tmp_pa
             # A repeated truncation would be committed by now.
             time.sleep(0.1)
             assert [directory.read_remote(name) for name in names] == [content] * FILE_COUNT
-
-
-def test_restart_does_not_repeat_a_store(directory, tmp_path):
-    content = os.urandom(32 << 10)
-    with (
-        open_input_and_mapping(directory, tmp_path, content) as (daemon, source, mapping),
-        ThreadPoolExecutor(1) as pool,
-    ):
-        mapping[:] = b"x" * len(content)
-        watchdog_id = find_watchdog(daemon)
-        os.kill(watchdog_id, signal.SIGSTOP)
-        try:
-            read = pool.submit(source.readinto, mapping)
-            wait_until(lambda: count_queued_bytes(watchdog_id) >= len(content), "the store")
-        finally:
-            os.kill(watchdog_id, signal.SIGKILL)
-        assert read.result() == len(content)
-        assert mapping[:] == content
-        statistics = Path(f"/proc/{find_watchdog(daemon)}/io").read_text().split()
-        assert int(statistics[statistics.index("wchar:") + 1]) // len(content) == 1
 
 
 def test_watchdog_is_restarted_while_its_threads_wait_for_a_page(tmp_path):

@@ -3,7 +3,6 @@
 use std::ffi::OsStr;
 use std::io;
 use std::path::Path;
-use std::sync::Arc;
 
 use fuser::{
     AccessFlags, CopyFileRangeFlags, Errno, FallocateFlags, FileHandle, FileType, Filesystem,
@@ -12,17 +11,16 @@ use fuser::{
     ReplyOpen, ReplyStatfs, ReplyWrite, Request, RequestId, SecurityContext, SetAttr, WriteFlags,
 };
 use heronfs_client::RemoveMode;
-use heronfs_proto::BootTime;
 use rustix::fs::OFlags;
 
 use crate::credentials::Credentials;
 use crate::dispatcher::Dispatcher;
 use crate::draft::{Caller, WriteOrigin};
 use crate::inode_table::Location;
-use crate::interruption::{ChangeTarget, Interruption};
+use crate::interruption::ChangeTarget;
 use crate::lock_requests::LockArguments;
 use crate::lock_table::Holder;
-use crate::operations::{Descriptor, DirectRead, FileSystem, RequestedName};
+use crate::operations::{Descriptor, RequestedName};
 use crate::replies::Reply;
 
 pub(crate) const MAX_WRITE_BYTES: u32 = 1 << 20;
@@ -261,24 +259,15 @@ impl Filesystem for Dispatcher {
         lock_owner: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        // Only direct I/O names a lock owner.
-        let (range, is_page_read) = (offset..offset + u64::from(length), lock_owner.is_none());
-        let (thread_id, started_at) = (request.pid(), BootTime::now());
-        let direct_read = DirectRead { inode_number: inode.0, offset, thread_id, started_at };
-        let interruption = Interruption::default();
-        let store_interruption = interruption.clone();
-        let read = async move |fs: Arc<FileSystem>| {
-            let file = convert_handle(inode, handle);
-            let pieces = fs.read_file(file, range, lock_owner, thread_id).await?;
-            if !is_page_read {
-                fs.save_mapped_read(direct_read, &pieces, &store_interruption).await?;
-            }
-            Ok(pieces)
-        };
-        match is_page_read {
-            true => self.dispatch_page_read(request, reply, handle.0, read),
-            false => self.dispatch_direct_read(request, reply, interruption, read),
+        // Only a read with `O_DIRECT` names a lock owner. It has pinned its destination, which an invalidation
+        // can detach from a mapped file. After a short reply, the kernel reads the rest through its page cache.
+        if lock_owner.is_some() {
+            return reply.data(&[]);
         }
+        let (range, thread_id) = (offset..offset + u64::from(length), request.pid());
+        self.dispatch_page_read(request, reply, handle.0, async move |fs| {
+            fs.read_file(convert_handle(inode, handle), range, thread_id).await
+        });
     }
 
     fn write(
@@ -355,6 +344,7 @@ impl Filesystem for Dispatcher {
     ) {
         let file = convert_handle(inode, handle);
         let thread_id = request.pid();
+        self.file_system.finish_partial_append(inode.0, thread_id);
         self.dispatch_release(request, reply, async move |fs| {
             fs.flush_file(file, thread_id, lock_owner).await
         });
@@ -369,6 +359,7 @@ impl Filesystem for Dispatcher {
         reply: ReplyEmpty,
     ) {
         let file = convert_handle(inode, handle);
+        self.file_system.finish_partial_append(inode.0, request.pid());
         self.dispatch_change(request, reply, [], async move |fs| fs.sync_file(file).await);
     }
 

@@ -106,18 +106,6 @@ impl Dispatcher {
         self.dispatch(request, reply, QUERY_SIGNALS.into(), operation);
     }
 
-    /// Like [`Self::dispatch_query`], for an `operation` that may store bytes in the caller's memory.
-    pub(crate) fn dispatch_direct_read<T: Send + 'static, F: Operation<T>>(
-        &self,
-        request: &Request,
-        reply: impl Reply<T>,
-        interruption: Interruption,
-        operation: impl FnOnce(Arc<FileSystem>) -> F,
-    ) {
-        let policy = InterruptPolicy { interruption: Some(interruption), ..QUERY_SIGNALS.into() };
-        self.dispatch(request, reply, policy, operation);
-    }
-
     /// Runs `operation`, which changes `targets` and whose caller must not see `EINTR`, and sends its result.
     pub(crate) fn dispatch_change<T: Send + 'static, F: Operation<T>>(
         &self,

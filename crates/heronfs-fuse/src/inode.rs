@@ -1,6 +1,7 @@
 //! The state that all descriptors and mappings of one file share.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use heronfs_proto::BootTime;
 use heronfs_proto::index::UnixTime;
 use parking_lot::{Mutex, MutexGuard};
 
+use crate::appends::PartialAppend;
 use crate::draft::{Draft, DraftKind, Writers};
 use crate::draft_content::DraftContent;
 use crate::errno::Result;
@@ -18,7 +20,8 @@ use crate::kernel_cache::KernelCache;
 use crate::local_time::LocalTime;
 use crate::lock_table::Lock;
 use crate::operations::ObservedVersion;
-use crate::running_operations::RunningOperations;
+
+const APPEND_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 pub(crate) struct Inode {
     pub number: u64,
@@ -27,8 +30,6 @@ pub(crate) struct Inode {
     content: tokio::sync::Mutex<Option<Box<DraftContent>>>,
     /// Held while the kernel is sent an update of [`InodeState::kernel_cache`].
     pub kernel_update: tokio::sync::Mutex<()>,
-    /// The writes that extend the file, by their offsets.
-    pub extending_writes: RunningOperations<u64>,
 }
 
 /// The exclusive right to change an inode's version, draft or link count.
@@ -75,8 +76,6 @@ pub(crate) struct InodeState {
     pub writers: Writers,
     /// It has been opened for reading.
     pub has_had_reader: bool,
-    /// The total length of the reads that the daemon has answered.
-    pub read_bytes: u64,
     pub pages: PageLease,
     pub kernel_cache: KernelCache,
 }
@@ -101,8 +100,8 @@ pub(crate) struct Handle {
     pub is_writer: bool,
     /// It was opened with `O_SYNC` or `O_DSYNC`.
     pub is_synchronous: bool,
-    /// The kernel's length is at least this, unless bytes were replaced or removed since the `open`.
-    pub min_kernel_length: Option<u64>,
+    /// Its writes bypass the page cache.
+    pub is_direct: bool,
     /// The oldest version that its process can have seen, until its first lock request.
     pub observed_version: Option<ObservedVersion>,
     /// [`InodeState::file`] with a read-ahead of its own.
@@ -113,16 +112,28 @@ pub(crate) struct Handle {
     pub is_stale: bool,
     /// The error of a commit that may have included its writes, or of the loss of its lock.
     pub commit_error: Option<Errno>,
-    /// The daemon has refused one of its writes.
-    pub has_failed_write: bool,
     /// It has read, or has written at an offset.
     pub has_accessed: bool,
-    /// It reads through the page cache, or has loaded a page.
-    pub uses_pages: bool,
+    pub page_access: PageAccess,
+    /// The range and the time of its last read that has failed with `EIO`.
+    pub failed_read: Option<(Range<u64>, BootTime)>,
     pub lock_use: LockUse,
     /// Another handle's lock has moved the inode past a version that this one may have accessed.
     /// Its reads and edits fail until it is granted a lock too.
     pub is_outdated: bool,
+    /// Since then, its process was found to have no mapping of the file.
+    pub is_unmapped: bool,
+}
+
+/// How a handle is known to use the page cache.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum PageAccess {
+    #[default]
+    Unknown,
+    /// It has loaded a page without asking for the attributes, as a mapping and `sendfile` do.
+    Unchecked,
+    /// It has asked for them, as `read` does.
+    Checked,
 }
 
 /// The furthest that any lock request of a handle has come. A change under its lock resets this.
@@ -147,7 +158,7 @@ impl Handle {
 /// What the kernel may have of an inode in its page cache.
 #[derive(Default)]
 pub(crate) struct PageLease {
-    /// The total length of the pages that the kernel has read.
+    /// The total length of the pages that the kernel has read or written.
     pub served_bytes: u64,
     /// The time at which the watchdog drops the pages, while a readable handle exists.
     pub deadline: BootTime,
@@ -181,20 +192,34 @@ impl Inode {
             handles: BTreeMap::new(),
             writers: Writers::default(),
             has_had_reader: false,
-            read_bytes: 0,
             pages: PageLease::default(),
             kernel_cache: KernelCache::default(),
         };
-        let (content, kernel_update, extending_writes) = Default::default();
+        let (content, kernel_update) = Default::default();
         let state = Mutex::new(state);
-        Arc::new(Self { number, volume, state, content, kernel_update, extending_writes })
+        Arc::new(Self { number, volume, state, content, kernel_update })
     }
 
     pub(crate) fn lock_state(&self) -> MutexGuard<'_, InodeState> {
         self.state.lock()
     }
 
+    /// Locks the content between two system calls that append.
     pub(crate) async fn lock_content(self: &Arc<Self>) -> LockedInode<'_> {
+        loop {
+            let locked = self.lock_content_during_write().await;
+            let partial_append = self.lock_state().kernel_cache.partial_append;
+            if !partial_append.is_some_and(PartialAppend::may_continue) {
+                self.lock_state().kernel_cache.partial_append = None;
+                return locked;
+            }
+            drop(locked);
+            tokio::time::sleep(APPEND_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Like [`Self::lock_content`], for a request that a write can be waiting for.
+    pub(crate) async fn lock_content_during_write(self: &Arc<Self>) -> LockedInode<'_> {
         LockedInode { inode: self, content: self.content.lock().await }
     }
 
@@ -368,26 +393,14 @@ impl InodeState {
         let has_pages = self.pages.served_bytes > 0;
         for handle in self.handles.values_mut() {
             handle.is_outdated |= handle.has_accessed || (has_pages && handle.is_readable);
+            handle.is_unmapped = false;
         }
     }
 
-    /// Returns whether a new page could reach a mapping that has seen an earlier version and that
-    /// no lock protects.
-    pub(crate) fn has_outdated_page_reader(&self) -> bool {
-        let mut outdated = self.handles.values().filter(|handle| handle.is_outdated);
-        outdated.any(|handle| handle.uses_pages && handle.lock_use == LockUse::None)
-    }
-
-    /// Returns whether the draft or a mapped page may have a change for which the kernel names no process.
-    pub(crate) fn may_have_anonymous_writes(&self) -> bool {
-        self.draft.as_ref().is_some_and(|draft| draft.has_anonymous_writes)
-            || (self.kernel_cache.has_served_pages() && self.can_modify_pages())
-    }
-
-    /// Returns the threads that may have changed the draft or a mapped page. 0 is an unknown one.
-    pub(crate) fn list_possible_writers(&self) -> Vec<u32> {
+    /// Returns the threads that may have changed the file. 0 is an unknown one.
+    pub(crate) fn list_possible_writers(&self, has_anonymous_writes: bool) -> Vec<u32> {
         let mut thread_ids = Vec::from_iter(self.writers.iter_process_ids());
-        if self.draft.as_ref().is_none_or(|it| !it.has_writes) || self.may_have_anonymous_writes() {
+        if self.draft.as_ref().is_none_or(|it| !it.has_writes) || has_anonymous_writes {
             let handles = self.handles.values().filter(|handle| handle.is_writer);
             thread_ids.extend(handles.map(|handle| handle.opener_id));
         }
@@ -434,12 +447,6 @@ impl InodeState {
         self.handles.values().any(|handle| handle.is_writer && handle.commit_error.is_none())
     }
 
-    /// Returns whether a new reader should use the page cache, whose copy only a repeated read repays.
-    pub(crate) fn expects_repeated_read(&self) -> bool {
-        self.has_stable_attributes()
-            && (self.pages.served_bytes > 0 || self.read_bytes > self.entry.size / 2)
-    }
-
     /// Returns whether the index has confirmed the known version within the last second.
     pub(crate) fn is_recently_validated(&self) -> bool {
         BootTime::now() - self.validated_at < Duration::from_secs(1)
@@ -447,8 +454,9 @@ impl InodeState {
 
     /// Returns whether the kernel may keep the attributes, and with them serve `read` from its cache.
     pub(crate) fn has_stable_attributes(&self) -> bool {
-        !self.entry.is_directory()
-            && self.draft.is_none()
-            && !self.handles.values().any(|handle| handle.is_writer || handle.refuses_reads())
+        let needs_request = |handle: &Handle| {
+            handle.is_writer || handle.refuses_reads() || handle.page_access == PageAccess::Unknown
+        };
+        self.draft.is_none() && !self.handles.values().any(needs_request)
     }
 }

@@ -7,9 +7,11 @@ use std::ops::Range;
 
 use fuser::Errno;
 use heronfs_proto::BootTime;
-use rangemap::RangeSet;
+use rangemap::{RangeMap, RangeSet};
 use tokio_util::sync::CancellationToken;
 
+use crate::appends::{FormerLengths, PartialAppend};
+use crate::draft::DraftKind;
 use crate::errno::Result;
 use crate::inode::InodeState;
 use crate::page_readers::PageReaders;
@@ -22,11 +24,18 @@ pub(crate) const ALL_PAGES: Range<u64> = 0..1 << 48;
 
 #[derive(Default)]
 pub(crate) struct KernelCache {
-    /// The bytes that may be in a cached page, counted from the arrival of its read.
+    /// The bytes that may be in a cached page, counted from the arrival of its read or write.
     served_ranges: RangeSet<u64>,
-    /// Those that have changed since. Only a new read clears them, because the kernel can still
+    /// Those that have changed since. Only a new read or write of a page clears them, because the kernel can still
     /// send a writeback of a page that it has dropped.
     stale_ranges: RangeSet<u64>,
+    /// The pages that were read since the last write through the page cache, with the thread that asked
+    /// for each. 0 stands for several threads or an unknown one.
+    recent_reads: RangeMap<u64, u32>,
+    /// What the present write through the page cache adds to the last page, if a mapping can modify that.
+    pub extended_bytes: Option<Range<u64>>,
+    pub partial_append: Option<PartialAppend>,
+    pub former_lengths: FormerLengths,
     /// The bytes that the running update adds to the kernel's length. Until then the writeback of a
     /// page zeroes them, so a read of that page waits, and they stay stale.
     unraised_range: Range<u64>,
@@ -40,16 +49,15 @@ pub(crate) struct KernelCache {
     /// The kernel's length can be this, although the content is shorter. No notification lowers it,
     /// and the kernel can discard any reply to a lookup or a `getattr`.
     max_length: u64,
-    /// The last truncation during which another handle used pages.
+    /// The last truncation during which another handle could read pages.
     pub truncation: Option<Truncation>,
     /// The number of writebacks that have arrived and are not answered.
     pub writeback_count: usize,
+    pub answered_writeback_count: u64,
     /// An error that has lost a mapping's stores, and that its process may not see, until a rename reports it.
     pub rename_error: Option<Errno>,
     /// The last such error and its time. It concerns each exclusive lock that was granted earlier.
     unlock_error: Option<(Errno, BootTime)>,
-    /// The end of the last lease on the pages that was not renewed in time.
-    pub expired_at: BootTime,
     /// The length in the last reply that the kernel was left to apply, or that a write has given it.
     pub replied_length: u64,
 }
@@ -88,12 +96,19 @@ impl PendingUpdate {
 }
 
 impl KernelCache {
-    /// Precedes the read of the pages in `range`. Returns the signals that it must exchange first.
-    pub(crate) fn record_page_read(&mut self, range: &Range<u64>) -> Option<RaiseSignals> {
+    /// Precedes the read of the pages in `range` for `thread_id`. Returns the signals that it must exchange first.
+    pub(crate) fn record_page_read(
+        &mut self,
+        range: &Range<u64>,
+        thread_id: u32,
+    ) -> Option<RaiseSignals> {
+        self.page_readers.insert_thread(thread_id);
         let signals =
             self.raise_signals.clone().filter(|_| range.contains(&self.unraised_range.start));
         let range = range.start..range.end.next_multiple_of(PAGE_BYTES);
         if !range.is_empty() {
+            let is_only_reader = !self.has_other_reader(&range, thread_id);
+            self.recent_reads.insert(range.clone(), if is_only_reader { thread_id } else { 0 });
             self.stale_ranges.remove(range.clone());
             self.served_ranges.insert(range);
         }
@@ -101,6 +116,17 @@ impl KernelCache {
             self.stale_ranges.insert(self.unraised_range.clone());
         }
         signals
+    }
+
+    fn has_other_reader(&self, range: &Range<u64>, thread_id: u32) -> bool {
+        self.recent_reads
+            .overlapping(range)
+            .any(|(_, &other_id)| other_id != thread_id || other_id == 0)
+    }
+
+    /// Follows the discovery that the present write has kept its last page locked, so that this has its bytes.
+    pub(crate) fn record_locked_page(&mut self) {
+        self.extended_bytes.iter().for_each(|range| self.stale_ranges.remove(range.clone()));
     }
 
     /// Follows the raise of the kernel's length. Returns the range whose pages must be dropped again.
@@ -112,6 +138,7 @@ impl KernelCache {
     /// Precedes the reply to a writeback.
     pub(crate) fn finish_writeback(&mut self, error: Option<Errno>) {
         self.writeback_count -= 1;
+        self.answered_writeback_count += 1;
         self.record_lost_stores(error);
     }
 
@@ -123,6 +150,15 @@ impl KernelCache {
 
     pub(crate) fn has_served_pages(&self) -> bool {
         !self.served_ranges.is_empty()
+    }
+
+    pub(crate) fn has_served_bytes(&self, range: &Range<u64>) -> bool {
+        !range.is_empty() && self.served_ranges.overlaps(range)
+    }
+
+    /// Returns whether a cached page can have other bytes than the content in `range`.
+    pub(crate) fn has_stale_pages(&self, range: &Range<u64>) -> bool {
+        self.has_served_bytes(range) && self.has_stale_bytes(range)
     }
 
     pub(crate) fn has_stale_bytes(&self, range: &Range<u64>) -> bool {
@@ -240,12 +276,14 @@ impl InodeState {
     pub(crate) fn record_external_change(&mut self, range: Range<u64>) {
         let (safe_length, has_readers) = (self.get_length(), self.has_readers());
         if range.start < safe_length {
-            self.forget_kernel_length();
             self.record_excess_length(safe_length);
         }
+        self.kernel_cache.former_lengths.insert_length(safe_length);
         let KernelCache { served_ranges, stale_ranges, pending, .. } = &mut self.kernel_cache;
         let pending =
             pending.get_or_insert(PendingUpdate { safe_length, ..PendingUpdate::default() });
+        // A reply can have lowered the kernel's length since an earlier change has shortened the content.
+        pending.safe_length = pending.safe_length.min(safe_length);
         pending.change_count += 1;
         // No page is in use, and the next open waits for the update. Later writes then need none.
         if !has_readers && !served_ranges.is_empty() && !range.is_empty() {
@@ -264,7 +302,8 @@ impl InodeState {
         let cache = &self.kernel_cache;
         let is_extension = range.end > self.get_length();
         if cache.served_ranges.overlaps(&range)
-            || (is_extension && (cache.has_served_pages() || cache.pending.is_some()))
+            || (is_extension
+                && (cache.has_served_pages() || cache.pending.is_some() || self.has_readers()))
         {
             self.record_external_change(range);
         } else {
@@ -272,9 +311,69 @@ impl InodeState {
         }
     }
 
+    /// Follows the kernel's copy of a write to `range`, which makes the whole pages in it valid.
+    fn record_copied_pages(&mut self, range: &Range<u64>) {
+        let pages = range.start.next_multiple_of(PAGE_BYTES)..range.end / PAGE_BYTES * PAGE_BYTES;
+        if !pages.is_empty() {
+            self.pages.served_bytes += pages.end - pages.start;
+            self.kernel_cache.served_ranges.insert(pages);
+        }
+    }
+
+    /// Precedes a write of `range` by `thread_id` that the kernel has copied into its pages. Another
+    /// thread can have read one of them again since then, after an invalidation.
+    pub(crate) fn record_written_pages(&mut self, range: &Range<u64>, thread_id: u32) {
+        let (length, can_modify_pages) = (self.get_length(), self.can_modify_pages());
+        let cache = &mut self.kernel_cache;
+        cache.extended_bytes =
+            Some(intersect_ranges(range, &(length..length.next_multiple_of(PAGE_BYTES))))
+                .filter(|it| can_modify_pages && cache.has_served_bytes(it));
+        cache.has_unconfirmed_length |= range.end > length;
+        match cache.has_other_reader(range, thread_id) {
+            true => cache.stale_ranges.insert(range.clone()),
+            false => cache.stale_ranges.remove(range.clone()),
+        }
+        cache.recent_reads.clear();
+        if let Some(pending) = cache.pending.as_mut().filter(|it| it.safe_length >= length) {
+            pending.safe_length = pending.safe_length.max(range.end);
+        }
+        self.record_copied_pages(range);
+    }
+
+    /// Follows the kernel's copy of a write to `range`, where the content does not get it.
+    pub(crate) fn record_wrong_pages(&mut self, range: &Range<u64>) {
+        self.record_copied_pages(range);
+        if self.kernel_cache.has_served_bytes(range) {
+            self.record_external_change(range.clone());
+        }
+    }
+
+    /// Returns whether a cached page can have bytes that only the draft has.
+    pub(crate) fn has_draft_in_pages(&self) -> bool {
+        let Some(draft) = &self.draft else { return false };
+        let start = if draft.kind == DraftKind::Append { self.entry.size } else { 0 };
+        let ranges = self.kernel_cache.list_current_ranges(start..draft.length.max(start));
+        ranges.iter().any(|range| self.kernel_cache.has_served_bytes(range))
+    }
+
+    /// Returns whether the kernel can have taken `offset` for the end of the file.
+    pub(crate) fn is_possible_end(&self, offset: u64) -> bool {
+        offset == self.get_length() || self.kernel_cache.former_lengths.contains(offset)
+    }
+
+    /// Precedes a reply that gives the kernel `length`, during which no append can start.
+    pub(crate) fn record_ordered_length(&mut self, length: u64) {
+        match length == self.get_reported_length() && !self.has_unreported_bytes() {
+            true => self.kernel_cache.former_lengths.clear(),
+            false => self.kernel_cache.former_lengths.insert_length(length),
+        }
+    }
+
     /// Precedes a request after which the kernel sets its length to `length`.
     pub(crate) fn record_resize(&mut self, length: u64) {
-        self.forget_kernel_length();
+        for length in [self.get_length(), length] {
+            self.kernel_cache.former_lengths.insert_length(length);
+        }
         if length < self.get_length() {
             self.record_direct_write(length..self.get_length());
         }
@@ -312,19 +411,15 @@ impl InodeState {
         truncation.has_pending_write
     }
 
-    /// Makes the next update raise the kernel's length.
-    pub(crate) fn record_missed_length(&mut self) {
-        self.record_external_change(0..0);
+    /// Follows a write of `range` that the kernel takes for failed. The next update raises its length.
+    pub(crate) fn record_missed_write(&mut self, range: Range<u64>) {
+        self.record_external_change(range);
         self.kernel_cache.pending.iter_mut().for_each(|pending| pending.has_missed_length = true);
     }
 
-    /// Returns whether a handle other than `handle_id` uses the page cache.
+    /// Returns whether a handle other than `handle_id` can read pages.
     pub(crate) fn has_page_readers(&self, handle_id: Option<u64>) -> bool {
-        self.handles.iter().any(|(&id, handle)| handle.uses_pages && Some(id) != handle_id)
-    }
-
-    fn forget_kernel_length(&mut self) {
-        self.handles.values_mut().for_each(|handle| handle.min_kernel_length = None);
+        self.handles.iter().any(|(&id, handle)| handle.is_readable && Some(id) != handle_id)
     }
 
     /// Returns whether a write of `range` would replace appended bytes that its caller cannot know. With
@@ -334,6 +429,14 @@ impl InodeState {
             |offset: u64| range.start.max(offset) < range.end.min(self.get_length());
         (self.has_unreported_bytes() && range.start == self.get_reported_length())
             || self.unobserved_offset.is_some_and(is_unobserved)
+    }
+
+    /// Ends a draft that the known version contains. Appends that were moved give it another length.
+    pub(crate) fn finish_draft(&mut self) {
+        if self.entry.size != self.get_length() {
+            self.record_external_change(self.entry.size.min(self.get_length())..ALL_PAGES.end);
+        }
+        self.draft = None;
     }
 
     /// Returns the content to the known version.

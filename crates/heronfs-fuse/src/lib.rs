@@ -5,6 +5,7 @@
 //! docs/architecture/mount.md describes the model.
 
 mod adapter;
+mod appends;
 mod busy_poll;
 mod credentials;
 mod dispatcher;
@@ -18,7 +19,6 @@ mod kernel_cache;
 mod local_time;
 mod lock_requests;
 mod lock_table;
-mod memory_searches;
 mod mount_point;
 mod open_inodes;
 mod operations;
@@ -27,7 +27,6 @@ mod private_directory;
 mod processes;
 mod queue;
 mod ranges;
-mod read_destination;
 mod recovery;
 mod replies;
 mod running_operations;
@@ -35,8 +34,8 @@ mod session_threads;
 mod spool;
 mod spool_directory;
 mod sync_errors;
-mod system_calls;
 mod thread_lookups;
+mod thread_progress;
 mod truncation;
 mod unmount_watch;
 mod watchdog;
@@ -68,8 +67,7 @@ const MIN_SPOOL_LIMIT_BYTES: u64 = adapter::MAX_WRITE_BYTES as u64 + spool::RANG
 /// The threads that read requests from the kernel. They never wait for the network. The kernel
 /// wakes them in turn, so more of them only make each one colder (journal/mount-performance.md).
 const SESSION_THREAD_COUNT: usize = 2;
-/// The bound on concurrent asynchronous, read-ahead, writeback and release requests. An asynchronous one
-/// can wait for a writeback, so they must not reach it. The kernel lowers it for a user other than root.
+/// The bound on concurrent read-ahead, writeback and release requests. The kernel lowers it for a user other than root.
 const MAX_BACKGROUND_REQUESTS: u16 = u16::MAX;
 /// With this many of them, the kernel starts no optional read-ahead or writeback.
 const CONGESTION_THRESHOLD: u16 = 48;
@@ -182,21 +180,17 @@ fn configure_kernel(config: &mut KernelConfig) {
         InitFlags::FUSE_ATOMIC_O_TRUNC,
         // A `read` from the page cache then needs valid attributes, and so a lease.
         InitFlags::FUSE_AUTO_INVAL_DATA,
-        // Without it, io_uring repeats a short read at the same offset, and returns both results.
-        InitFlags::FUSE_ASYNC_DIO,
         InitFlags::FUSE_PARALLEL_DIROPS,
         InitFlags::FUSE_POSIX_LOCKS | InitFlags::FUSE_FLOCK_LOCKS,
-        InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP,
     ] {
         if config.add_capabilities(capability).is_err() {
-            tracing::warn!(
-                ?capability,
-                "the kernel lacks a capability; shared mmap needs Linux 6.6"
-            );
+            tracing::warn!(?capability, "the kernel lacks a capability");
         }
     }
     // Only recent kernels offer it, and only to root.
     let _ = config.add_capabilities(InitFlags::FUSE_HAS_SYNCFS);
+    // The parts of a direct write then arrive in order, and the kernel completes a short direct read itself.
+    config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
     let _ = config.set_max_write(adapter::MAX_WRITE_BYTES);
     let _ = config.set_max_background(MAX_BACKGROUND_REQUESTS);
     let _ = config.set_congestion_threshold(CONGESTION_THRESHOLD);

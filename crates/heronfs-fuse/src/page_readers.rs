@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::processes::{is_own_namespace, read_thread_state};
-use crate::truncation::read_run_time;
+use crate::thread_progress::read_run_time;
 
 const MAX_THREAD_COUNT: usize = 64;
 const POLL_INTERVAL: Duration = Duration::from_millis(1);

@@ -1,6 +1,7 @@
 //! The results of operations, their replies, and how long the kernel may keep them.
 
 use std::io::IoSlice;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +13,9 @@ use fuser::{
 };
 use heronfs_client::LockMode;
 use heronfs_proto::path::MAX_NAME_BYTES;
+use rustix::fs::OFlags;
 
+use crate::draft::WriteOrigin;
 use crate::errno::Result;
 use crate::inode::Inode;
 use crate::lock_table::Lock;
@@ -21,9 +24,6 @@ use crate::operations::{Descriptor, FileSystem};
 /// Requests name a volume by its name, so this one cannot lead to another directory. No other name
 /// is cached.
 pub(crate) const VOLUME_NAME_TIMEOUT: Duration = Duration::from_secs(1);
-/// The kernel serves `read` from its page cache for this long without a request, which the lease's
-/// margin covers. A `stat` by path renews the attributes with its lookup.
-pub(crate) const FILE_ATTRIBUTE_TIMEOUT: Duration = Duration::from_millis(50);
 const STATFS_BLOCK_BYTES: u64 = 4096;
 /// The index has no limit on the number of entries, but `statfs` must report one.
 const STATFS_FREE_ENTRY_COUNT: u64 = 1 << 32;
@@ -52,10 +52,9 @@ pub(crate) struct OpenedDirectory(pub OpenedFile);
 
 pub(crate) struct Written {
     pub inode: Arc<Inode>,
-    pub handle_id: u64,
-    pub byte_count: u32,
-    /// The reply makes the kernel's length at least this.
-    pub kernel_length: u64,
+    /// The range in the request.
+    pub range: Range<u64>,
+    pub origin: WriteOrigin,
 }
 
 #[derive(Clone)]
@@ -166,19 +165,21 @@ impl Reply<Vec<DirectoryItem>> for ReplyDirectory {
 
 impl Reply<Written> for ReplyWrite {
     fn send_result(self, result: Result<Written>) {
-        let Written { inode, handle_id, byte_count, kernel_length } =
-            unwrap_or_reply!(self, result);
-        let mut state = inode.lock_state();
-        state.record_kernel_length(kernel_length);
-        if let Ok(handle) = state.get_handle(handle_id) {
-            handle.min_kernel_length = handle.min_kernel_length.map(|it| it.max(kernel_length));
+        let Written { inode, range, origin } = unwrap_or_reply!(self, result);
+        if let WriteOrigin::Call { flags, .. } = origin {
+            let mut state = inode.lock_state();
+            if flags.contains(OFlags::APPEND) || range.end == state.get_length() {
+                state.record_ordered_length(range.end);
+            }
+            state.record_kernel_length(range.end);
         }
-        drop(state);
-        self.written(byte_count);
+        self.written((range.end - range.start) as u32);
     }
 
     fn discard_output(file_system: Arc<FileSystem>, written: Written) {
-        tokio::spawn(async move { file_system.report_interrupted_write(&written.inode).await });
+        tokio::spawn(async move {
+            file_system.report_interrupted_write(&written.inode, written.range).await
+        });
     }
 }
 

@@ -8,49 +8,32 @@
 //! to prevent this, unless the mount is detached. A padded page cannot wait for the second time, because
 //! both calls can be waiting for that page, so its read fails then.
 
-use std::fs;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::processes::{is_own_namespace, read_thread_state};
+use crate::thread_progress::ThreadProgress;
 
 /// The reply is sent within this time. It is the whole wait if `/proc` does not show the thread.
 pub(crate) const MIN_DELAY: Duration = Duration::from_millis(100);
 const MAX_DELAY: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
-/// A thread that has run this long since its request has applied the reply.
-const MIN_RUN_TIME: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy)]
 pub(crate) struct Truncation {
     answered_at: Instant,
-    thread_id: u32,
-    run_time: Option<Duration>,
+    caller: ThreadProgress,
     /// A write that this truncation has overtaken awaits its reply.
     pub has_pending_write: bool,
     /// `answered_at` is the time of the reply to such a write.
     has_answered_write: bool,
 }
 
-/// Returns the processor time that `thread_id` has used.
-pub(crate) fn read_run_time(thread_id: u32) -> Option<Duration> {
-    let statistics = fs::read_to_string(format!("/proc/{thread_id}/schedstat")).ok()?;
-    statistics.split(' ').next()?.parse().ok().map(Duration::from_nanos)
-}
-
 impl Truncation {
     /// Precedes the reply to `thread_id`.
     pub(crate) fn new(thread_id: u32) -> Self {
-        let run_time = read_run_time(thread_id).filter(|_| is_own_namespace());
-        let (has_pending_write, has_answered_write) = (false, false);
-        Self {
-            answered_at: Instant::now(),
-            thread_id,
-            run_time,
-            has_pending_write,
-            has_answered_write,
-        }
+        let (answered_at, caller) = (Instant::now(), ThreadProgress::new(thread_id));
+        Self { answered_at, caller, has_pending_write: false, has_answered_write: false }
     }
 
     /// Returns whether a write beyond the end of the content can stem from before this truncation.
@@ -60,14 +43,14 @@ impl Truncation {
 
     /// Precedes the reply to a write that this truncation has overtaken.
     pub(crate) fn record_overtaken_write(&mut self) {
-        *self = Self { has_answered_write: true, ..Self::new(self.thread_id) };
+        *self = Self { has_answered_write: true, ..Self::new(self.caller.thread_id) };
     }
 
     /// Returns whether the kernel's length can still be the old end of an overtaken write.
     pub(crate) fn may_be_undone(&self) -> bool {
         let is_unapplied = || {
             self.answered_at.elapsed() < MIN_DELAY
-                || (self.is_recent() && self.is_waiting_for_processor())
+                || (self.is_recent() && self.caller.is_waiting_for_processor())
         };
         self.has_pending_write || (self.has_answered_write && is_unapplied())
     }
@@ -81,14 +64,8 @@ impl Truncation {
         if self.answered_at.elapsed() < MIN_DELAY {
             sleep_until(self.answered_at + MIN_DELAY).await;
         }
-        while self.answered_at.elapsed() < MAX_DELAY && self.is_waiting_for_processor() {
+        while self.answered_at.elapsed() < MAX_DELAY && self.caller.is_waiting_for_processor() {
             sleep(POLL_INTERVAL).await;
         }
-    }
-
-    fn is_waiting_for_processor(&self) -> bool {
-        let run_times = self.run_time.zip(read_run_time(self.thread_id));
-        run_times.is_some_and(|(earlier, present)| present < earlier + MIN_RUN_TIME)
-            && read_thread_state(self.thread_id) == Some('R')
     }
 }

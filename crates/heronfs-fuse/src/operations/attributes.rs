@@ -14,7 +14,7 @@ use crate::errno::{Result, translate_error, translate_node_error};
 use crate::inode::Inode;
 use crate::inode_table::{ALIAS_MARKER, ROOT_INODE};
 use crate::open_inodes::is_working_directory_visible;
-use crate::replies::{FILE_ATTRIBUTE_TIMEOUT, InodeAttributes};
+use crate::replies::InodeAttributes;
 
 /// `st_blksize`. Programs size their buffers by it, and each system call is a round trip.
 const PREFERRED_IO_BYTES: u32 = 128 << 10;
@@ -55,19 +55,16 @@ impl FileSystem {
         };
         let validation = if needs_lease { self.validate_version(&inode).await } else { Ok(None) };
         self.prepare_attribute_reply(&inode).await;
-        inode.lock_state().record_stat(thread_id);
-        let mut reply = self.build_attributes(&inode);
+        if handle_id.is_none() {
+            inode.lock_state().record_stat(thread_id);
+        }
         if validation.is_err() {
-            reply.timeout = Duration::ZERO;
             self.keep_stale_length(&inode).await;
         }
+        let mut reply = self.build_attributes(&inode);
         if let Some(handle_id) = reader_id {
-            validation?;
-            self.validate_lock_for_read(&inode).await?;
-            let mut state = inode.lock_state();
-            if state.get_reading_handle(handle_id)?.uses_pages {
-                state.kernel_cache.page_readers.insert_thread(thread_id);
-            }
+            reply.timeout =
+                self.admit_read(&inode, handle_id, thread_id, validation.map(drop)).await?;
         }
         Ok(reply)
     }
@@ -175,8 +172,7 @@ impl FileSystem {
         if changes.size.is_none() {
             self.synchronize_kernel(&inode).await;
         }
-        // This has not checked the lease, so it must not renew the kernel's attributes.
-        Ok(InodeAttributes { timeout: Duration::ZERO, ..self.build_attributes(&inode) })
+        Ok(self.build_attributes(&inode))
     }
 
     /// A draft takes the attributes into its commit, so `cp -p` and `tar` make one version.
@@ -239,12 +235,8 @@ impl FileSystem {
             },
             ..self.build_root_attributes()
         };
-        let is_stable = state.has_stable_attributes() && !state.kernel_cache.has_pending_update();
-        InodeAttributes {
-            attributes,
-            timeout: if is_stable { FILE_ATTRIBUTE_TIMEOUT } else { Duration::ZERO },
-            name_timeout: Duration::ZERO,
-        }
+        // The first `read` of each descriptor must reach the daemon.
+        InodeAttributes { attributes, timeout: Duration::ZERO, name_timeout: Duration::ZERO }
     }
 
     fn build_root_attributes(&self) -> FileAttr {

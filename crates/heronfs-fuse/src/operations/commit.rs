@@ -115,7 +115,7 @@ impl FileSystem {
         locked.lock_state().keep_seen_times(&entry);
         self.set_version(locked, entry, started_at);
         let mut state = locked.lock_state();
-        state.draft = None;
+        state.finish_draft();
         state.handles.values_mut().for_each(|handle| handle.has_read_draft = false);
         Ok(())
     }

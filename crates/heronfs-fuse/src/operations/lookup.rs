@@ -302,7 +302,7 @@ impl FileSystem {
             };
             let is_known = {
                 let mut state = inode.lock_state();
-                if state.has_outdated_page_reader() || state.get_excess_range().is_some() {
+                if self.must_avoid_pages(&inode, &state) || state.get_excess_range().is_some() {
                     replaced_number = Some(inode.number);
                     continue;
                 }

@@ -1,13 +1,13 @@
 //! The file system operations, as async functions of inode numbers and handles.
 
 mod attributes;
+mod cached_writes;
 mod close;
 mod commit;
 mod directory;
 mod exited_processes;
 mod locks;
 mod lookup;
-mod mapped_reads;
 mod moved_directories;
 mod namespace;
 mod open;
@@ -34,7 +34,6 @@ use heronfs_client::{Client, Name, RemotePath};
 use heronfs_proto::BootTime;
 use heronfs_proto::index::VolumeInfo;
 pub(crate) use locks::ObservedVersion;
-pub(crate) use mapped_reads::DirectRead;
 pub(crate) use open::build_placeholder;
 use parking_lot::{Mutex, MutexGuard};
 use tokio_util::task::TaskTracker;
@@ -44,7 +43,6 @@ use crate::errno::{Result, translate_error};
 use crate::inode::Inode;
 use crate::inode_table::{InodeTable, Location, ROOT_INODE};
 use crate::interruption::ChangeTarget;
-use crate::memory_searches::MemorySearches;
 use crate::queue::CommitQueue;
 use crate::running_operations::RunningOperations;
 use crate::session_threads::SessionThreads;
@@ -81,9 +79,6 @@ pub(crate) struct FileSystem {
     directories: Mutex<HashMap<u64, Arc<tokio::sync::Mutex<directory::OpenDirectory>>>>,
     directory_users: Mutex<moved_directories::DirectoryUsers>,
     writebacks: Mutex<writeback::Writebacks>,
-    /// The inodes that have had a readable writer during the present lease on their pages.
-    mapped_inode_numbers: Mutex<HashSet<u64>>,
-    memory_searches: MemorySearches,
     next_handle_id: AtomicU64,
     thread_lookups: Mutex<ThreadLookups>,
     /// An open has used the file of the last lookup, so a program probably reads small files in turn.
@@ -140,8 +135,6 @@ impl FileSystem {
             directories: Mutex::default(),
             directory_users: Mutex::default(),
             writebacks: Mutex::default(),
-            mapped_inode_numbers: Mutex::default(),
-            memory_searches: MemorySearches::default(),
             next_handle_id: AtomicU64::new(1),
             thread_lookups: Mutex::default(),
             expects_read: AtomicBool::new(false),

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Instant;
 
 use fuser::{Errno, FopenFlags};
 use heronfs_client::{Entry, EntryKind, LEASE_DURATION, VersionId, WriteOptions};
@@ -173,7 +174,6 @@ impl FileSystem {
         if is_writing(flags) {
             self.record_open_under_locks(inode, thread_id, !flags.contains(OFlags::WRONLY));
         }
-        let needs_pages = !is_writing(flags) && self.must_avoid_direct_reads(thread_id).await;
         let (mut locked, kernel_lock) = match flags.contains(OFlags::TRUNC) {
             true => Box::pin(self.lock_for_truncation(inode)).await?,
             false => (inode.lock_content().await, None),
@@ -193,6 +193,9 @@ impl FileSystem {
             let kind = if is_truncating { DraftKind::Replacement } else { DraftKind::Append };
             state.delay_padded_pages(None, thread_id);
             state.record_resize(0);
+            if state.has_writers() {
+                state.kernel_cache.former_lengths.truncated_at = Some(Instant::now());
+            }
             let draft = state.record_change(kind, 0);
             draft.spooled_bytes = 0;
             draft.openers.insert(handle_id, Opener::new(thread_id));
@@ -200,10 +203,8 @@ impl FileSystem {
         }
         let (is_readable, is_writer) = (!flags.contains(OFlags::WRONLY), is_writing(flags));
         let is_synchronous = flags.intersects(OFlags::SYNC);
-        // `O_DIRECT` on a cached descriptor gives asynchronous requests, which no signal interrupts.
-        let uses_pages = !is_writer
-            && !flags.contains(OFlags::DIRECT)
-            && (state.expects_repeated_read() || (needs_pages && state.has_stable_attributes()));
+        // The page cache would split an append at a page boundary.
+        let is_direct = flags.contains(OFlags::WRONLY | OFlags::APPEND);
         let handle = Handle {
             opener_id: thread_id,
             process_id,
@@ -211,9 +212,8 @@ impl FileSystem {
             is_readable,
             is_writer,
             is_synchronous,
-            // The kernel may not have finished the truncation or the write of another handle.
-            min_kernel_length: (!state.has_writers()).then(|| state.get_reported_length()),
-            uses_pages,
+            is_direct,
+            has_read_draft: is_readable && state.has_draft_in_pages(),
             ..Handle::default()
         };
         state.handles.insert(handle_id, handle);
@@ -223,7 +223,7 @@ impl FileSystem {
             self.extend_page_lease(inode, &mut state, expiry);
         }
         let mut reply_flags = FopenFlags::FOPEN_KEEP_CACHE;
-        reply_flags.set(FopenFlags::FOPEN_DIRECT_IO, !uses_pages);
+        reply_flags.set(FopenFlags::FOPEN_DIRECT_IO, is_direct);
         // Only a flush tells which process closes a descriptor, and so loses its POSIX locks.
         let needs_flush = is_writer || self.has_record_locks(inode, &state);
         reply_flags.set(FopenFlags::FOPEN_NOFLUSH, !needs_flush);

@@ -42,7 +42,7 @@ impl FileSystem {
     }
 
     /// Precedes the reply to a lookup or a `getattr`. For a new modification time the kernel would drop
-    /// every page, also one that a direct read has pinned. It discards the reply after an invalidation of
+    /// every page, also one that an `O_DIRECT` read of another file system has pinned. It discards the reply after an invalidation of
     /// the attributes, and still returns them to the caller. A reply with a new length must be applied.
     pub(super) async fn prepare_attribute_reply(&self, inode: &Inode) {
         self.synchronize_kernel(inode).await;
@@ -97,7 +97,7 @@ impl FileSystem {
         if get_length(&inode.lock_state()).is_none() {
             return Ok(());
         }
-        let locked = inode.lock_content().await;
+        let locked = inode.lock_content_during_write().await;
         let Some(length) = get_length(&locked.lock_state()) else { return Ok(()) };
         let task = self.watchdog.run_task(Task::RaiseLength { inode_number: inode.number, length });
         tokio::time::timeout(self.client.timeout(), task).await.map_err(|_| Errno::EIO)?;
@@ -146,13 +146,7 @@ impl FileSystem {
         expiry: BootTime,
     ) {
         let can_modify_pages = state.can_modify_pages();
-        if can_modify_pages {
-            self.mapped_inode_numbers.lock().insert(inode.number);
-        }
         let pages = &mut state.pages;
-        if pages.deadline <= BootTime::now() {
-            state.kernel_cache.expired_at = pages.deadline;
-        }
         if expiry > pages.deadline + RENEWAL_INTERVAL || pages.deadline <= BootTime::now() {
             pages.deadline = pages.deadline.max(expiry);
             let (inode_number, deadline) = (inode.number, pages.deadline - BootTime::ZERO);
@@ -167,7 +161,6 @@ impl FileSystem {
     /// Follows the release of the last readable handle. The pages stay for the next open.
     pub(super) fn end_page_lease(&self, inode: &Inode, state: &mut InodeState) {
         if std::mem::take(&mut state.pages.deadline) != BootTime::ZERO {
-            self.mapped_inode_numbers.lock().remove(&inode.number);
             self.watchdog.send_message(&Message::CancelDeadline { inode_number: inode.number });
         }
     }

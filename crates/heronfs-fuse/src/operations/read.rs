@@ -1,89 +1,135 @@
-//! Reads, by system calls and by the page cache.
+//! Reads. Each one fills the kernel's page cache, so none pins the memory of its caller.
+//!
+//! Before a `read` uses that cache, the kernel asks for the attributes and names the handle. Mappings,
+//! `sendfile` and `splice` ask only for missing pages.
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use fuser::{Errno, LockOwner};
+use fuser::Errno;
 use heronfs_client::{Error, File};
+use heronfs_proto::BootTime;
 
 use super::page_cache::get_lease_expiry;
 use super::{Descriptor, FileSystem};
 use crate::draft::DraftKind;
 use crate::errno::{Result, translate_error};
-use crate::inode::Inode;
+use crate::inode::{Inode, PageAccess};
+
+/// After a failed read-ahead, the kernel asks for its first page again within this time.
+const REPEAT_DELAY: Duration = Duration::from_secs(1);
+/// The timeout of that request, because the first one has just had the whole timeout.
+const REPEAT_TIMEOUT: Duration = Duration::from_secs(2);
+/// The kernel serves `read` from its page cache for this long without a request, which the lease's margin covers.
+const ATTRIBUTE_TIMEOUT: Duration = Duration::from_millis(50);
 
 impl FileSystem {
-    /// Returns `range`, shortened to the end of the file. Without `lock_owner`, the kernel caches it.
+    /// Serves the `getattr` that precedes a `read` by `thread_id`. `validation` is the result for the
+    /// inode's version. Returns how long the kernel may serve reads without another one.
+    pub(super) async fn admit_read(
+        &self,
+        inode: &Arc<Inode>,
+        handle_id: u64,
+        thread_id: u32,
+        validation: Result<()>,
+    ) -> Result<Duration> {
+        let result = async {
+            validation?;
+            self.validate_lock_for_read(inode).await?;
+            let mut state = inode.lock_state();
+            let handle = state.get_reading_handle(handle_id)?;
+            (handle.has_accessed, handle.page_access) = (true, PageAccess::Checked);
+            state.kernel_cache.page_readers.insert_thread(thread_id);
+            let is_stable =
+                state.has_stable_attributes() && !state.kernel_cache.has_pending_update();
+            Ok(if is_stable { ATTRIBUTE_TIMEOUT } else { Duration::ZERO })
+        };
+        let descriptor = Descriptor { inode_number: inode.number, handle_id };
+        result.await.map_err(|errno| self.translate_read_error(descriptor, errno))
+    }
+
+    /// SQLite reports `EIO` from a read of its database or journal as corruption.
+    fn translate_read_error(&self, descriptor: Descriptor, errno: Errno) -> Errno {
+        if errno == Errno::EIO && self.is_locked_read(descriptor) { Errno::ESTALE } else { errno }
+    }
+
+    /// Returns the pages in `range` for `thread_id`, shortened to the end of the file.
     pub(crate) async fn read_file(
         self: &Arc<Self>,
         descriptor: Descriptor,
         range: Range<u64>,
-        lock_owner: Option<LockOwner>,
         thread_id: u32,
     ) -> Result<Vec<Bytes>> {
-        match self.read_pieces(descriptor, range, lock_owner, thread_id).await {
-            // SQLite reports `EIO` from a read of its database or journal as corruption.
-            Err(Errno::EIO) if self.is_locked_read(descriptor) => Err(Errno::ESTALE),
-            result => result,
-        }
+        let (inode, handle_id) = (self.get_inode(descriptor.inode_number)?, descriptor.handle_id);
+        let is_repeated = |(failed, time): &mut (Range<u64>, BootTime)| {
+            failed.contains(&range.start) && BootTime::now() - *time < REPEAT_DELAY
+        };
+        let failed_read =
+            inode.lock_state().get_reading_handle(handle_id)?.failed_read.take_if(is_repeated);
+        let (file_system, read_inode, read_range) = (self.clone(), inode.clone(), range.clone());
+        let read = async move {
+            file_system.read_pages(read_inode, handle_id, read_range, thread_id).await
+        };
+        let result = match failed_read {
+            // A task, because the read can have started a commit.
+            Some(_) => match tokio::time::timeout(REPEAT_TIMEOUT, tokio::spawn(read)).await {
+                Ok(Ok(result)) => result,
+                _ => Err(Errno::EIO),
+            },
+            None => read.await.inspect_err(|&errno| {
+                if let (Errno::EIO, Ok(handle)) = (errno, inode.lock_state().get_handle(handle_id))
+                {
+                    handle.failed_read = Some((range, BootTime::now()));
+                }
+            }),
+        };
+        result.map_err(|errno| self.translate_read_error(descriptor, errno))
     }
 
-    async fn read_pieces(
+    async fn read_pages(
         self: &Arc<Self>,
-        Descriptor { inode_number, handle_id }: Descriptor,
+        inode: Arc<Inode>,
+        handle_id: u64,
         range: Range<u64>,
-        lock_owner: Option<LockOwner>,
         thread_id: u32,
     ) -> Result<Vec<Bytes>> {
-        let (inode, is_page_read) = (self.get_inode(inode_number)?, lock_owner.is_none());
         let raise_signals = {
             let mut state = inode.lock_state();
             let handle = state.get_reading_handle(handle_id)?;
             handle.has_accessed = true;
-            handle.uses_pages |= is_page_read;
-            if is_page_read {
-                state.kernel_cache.page_readers.insert_thread(thread_id);
-            }
-            is_page_read.then(|| state.kernel_cache.record_page_read(&range)).flatten()
+            handle.page_access = handle.page_access.max(PageAccess::Unchecked);
+            state.kernel_cache.record_page_read(&range, thread_id)
         };
         if let Some(signals) = raise_signals {
             signals.page_read.cancel();
             signals.length_raised.cancelled().await;
         }
-        if is_page_read {
-            self.confirm_kernel_length(&inode).await?;
-        }
+        self.confirm_kernel_length(&inode).await?;
         // An attempt has no result if the inode's version or draft changes under it.
         let (pieces, expiry) = loop {
             inode.lock_state().get_reading_handle(handle_id)?;
-            if is_page_read {
-                self.wait_for_outdated_readers(&inode).await?;
-            }
+            self.wait_for_outdated_readers(&inode).await?;
             let file = self.validate_version(&inode).await?;
             self.validate_lock_for_read(&inode).await?;
             let has_draft = inode.lock_state().draft.is_some();
             let pieces = match &file {
                 Some(file) if !has_draft => read_version(&inode, handle_id, file, &range).await?,
-                file => Box::pin(read_draft(&inode, handle_id, file, &range, is_page_read)).await?,
+                file => Box::pin(read_draft(&inode, handle_id, file, &range)).await?,
             };
-            let is_exposed = is_page_read && inode.lock_state().has_outdated_page_reader();
+            let is_exposed = inode.lock_state().has_outdated_page_reader();
             if let Some(pieces) = pieces.filter(|_| !is_exposed) {
                 break (pieces, get_lease_expiry(file.as_ref()));
             }
         };
         let end = range.start + pieces.iter().map(|piece| piece.len() as u64).sum::<u64>();
-        if !is_page_read {
-            self.synchronize_kernel(&inode).await;
-        } else if end < range.end {
+        if end < range.end {
             check_padding(&inode, end).await?;
         }
         let mut state = inode.lock_state();
-        state.read_bytes += range.end - range.start;
-        if is_page_read {
-            state.pages.served_bytes += range.end - range.start;
-            self.extend_page_lease(&inode, &mut state, expiry);
-        }
+        state.pages.served_bytes += range.end - range.start;
+        self.extend_page_lease(&inode, &mut state, expiry);
         Ok(pieces)
     }
 }
@@ -136,9 +182,8 @@ async fn read_draft(
     handle_id: u64,
     base: &Option<File>,
     range: &Range<u64>,
-    is_page_read: bool,
 ) -> Result<Option<Vec<Bytes>>> {
-    let mut locked = inode.lock_content().await;
+    let mut locked = inode.lock_content_during_write().await;
     let end = {
         let mut state = locked.lock_state();
         state.get_reading_handle(handle_id)?;
@@ -149,10 +194,7 @@ async fn read_draft(
         let is_append = state.get_draft_kind() == Some(DraftKind::Append);
         if range.start < end && (!is_append || end > state.entry.size) {
             // Every readable handle can reach a cached page.
-            for (&other_id, handle) in &mut state.handles {
-                handle.has_read_draft |=
-                    other_id == handle_id || (is_page_read && handle.is_readable);
-            }
+            state.handles.values_mut().for_each(|it| it.has_read_draft |= it.is_readable);
         }
         end
     };

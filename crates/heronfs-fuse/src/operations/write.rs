@@ -8,20 +8,19 @@ use fuser::Errno;
 use heronfs_client::Error;
 use heronfs_proto::MAX_CHUNKS_PER_BLOB;
 use rustix::fs::OFlags;
-use tokio_util::sync::DropGuard;
 
 use super::{Descriptor, FileSystem};
-use crate::draft::{Caller, DraftKind, WriteOrigin};
+use crate::appends::PartialAppend;
+use crate::draft::{DraftKind, WriteOrigin};
 use crate::draft_content::DraftContent;
 use crate::errno::{Result, is_out_of_space, translate_error};
 use crate::inode::{Inode, InodeState, LockedInode};
-use crate::processes::read_process_id;
+use crate::open_inodes::may_have_direct_descriptor;
 use crate::ranges::locate_range;
 use crate::replies::Written;
-use crate::system_calls::{BLOCK_TIMEOUT, lacks_asynchronous_io, open_thread, read_system_call};
+use crate::watchdog::Task;
 
-/// A truncation suspends writeback, so it waits only this long for the kernel to drop a page,
-/// or for the lock of a memory map.
+/// A truncation suspends writeback, so it waits only this long for the kernel to drop a page.
 const RESIZE_UPDATE_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl FileSystem {
@@ -37,105 +36,86 @@ impl FileSystem {
     }
 
     pub(crate) async fn write_file(
-        &self,
+        self: &Arc<Self>,
         Descriptor { inode_number, handle_id }: Descriptor,
         offset: u64,
         data: &[u8],
         origin: WriteOrigin,
     ) -> Result<Written> {
-        let inode = self.get_inode(inode_number)?;
-        let (mut result, mut kernel_length) = (Ok(()), 0);
-        if !data.is_empty() {
-            let _registration = self.wait_for_earlier_parts(&inode, offset, data, origin).await;
-            if let WriteOrigin::Call { flags, caller } = origin
-                && flags.contains(OFlags::APPEND)
-            {
-                let is_at_end = offset == inode.lock_state().get_length();
-                if !is_at_end && has_noappend_flag(caller).await {
-                    return Err(Errno::EOPNOTSUPP);
-                }
-                inode.lock_state().record_append_offset(offset);
-            }
-            let writeback_count = usize::from(origin == WriteOrigin::Writeback);
-            inode.lock_state().kernel_cache.writeback_count += writeback_count;
-            result = self.write_draft(&inode, handle_id, offset, data, origin).await;
-            if origin == WriteOrigin::Writeback {
+        let (inode, range) =
+            (self.get_inode(inode_number)?, offset..offset.saturating_add(data.len() as u64));
+        let write = self.write_draft(&inode, handle_id, offset, data, origin);
+        match origin {
+            _ if data.is_empty() => {}
+            WriteOrigin::Writeback => {
+                inode.lock_state().kernel_cache.writeback_count += 1;
+                let result = write.await;
                 inode.lock_state().kernel_cache.finish_writeback(result.err());
                 self.check_detachment();
-            } else {
-                if result.is_err()
-                    && let Some(handle) = inode.lock_state().handles.get_mut(&handle_id)
-                {
-                    handle.has_failed_write = true;
+                result?;
+            }
+            WriteOrigin::Call { caller, .. } => {
+                let result = write.await;
+                if caller.lock_owner.is_none() {
+                    self.finish_cached_write(&inode, &range, result.is_ok()).await?;
+                } else {
+                    self.synchronize_kernel(&inode).await;
+                    self.drop_overtaken_pages(&inode, result.map_or(0, |()| range.end)).await;
                 }
-                kernel_length = offset.saturating_add(data.len() as u64);
-                self.synchronize_kernel(&inode).await;
-                self.drop_overtaken_pages(&inode, if result.is_ok() { kernel_length } else { 0 })
-                    .await;
+                result?;
             }
         }
-        result.map(|()| Written { inode, handle_id, byte_count: data.len() as u32, kernel_length })
+        Ok(Written { inode: inode.clone(), range, origin })
     }
 
-    /// The kernel sends all parts of an asynchronous write at once. If that extends the file, it holds
-    /// the inode's lock until the last reply, so their offsets give their order.
-    async fn wait_for_earlier_parts(
-        &self,
-        inode: &Inode,
-        offset: u64,
-        data: &[u8],
-        origin: WriteOrigin,
-    ) -> Option<DropGuard> {
-        let WriteOrigin::Call { flags, .. } = origin else { return None };
-        let (is_append, (reported_length, length)) = (flags.contains(OFlags::APPEND), {
-            let state = inode.lock_state();
-            (state.get_reported_length(), state.get_length())
-        });
-        if !is_append && offset.saturating_add(data.len() as u64) <= reported_length {
-            return None;
+    /// Fails an append with `RWF_NOAPPEND`, as Linux does before 6.9. Its request lacks that flag, but has
+    /// the caller's `offset` instead of the kernel's length.
+    async fn check_append_offset(&self, inode: &Arc<Inode>, offset: u64) -> Result<()> {
+        let build_task = |path| Task::CompareLength { path, length: offset };
+        if !inode.lock_state().is_possible_end(offset)
+            && !Box::pin(self.run_on_file(inode, None, build_task)).await
+        {
+            return Err(Errno::EOPNOTSUPP);
         }
-        let registration = inode.extending_writes.register_operation(offset);
-        if offset > reported_length || (is_append && offset != length) {
-            Box::pin(self.session_threads.wait_for_earlier_requests()).await;
-        }
-        inode.extending_writes.wait_for_matching_operations(|&other| other < offset).await;
-        Some(registration)
+        inode.lock_state().record_append_offset(offset);
+        Ok(())
     }
 
-    /// Follows a write whose caller was killed. The kernel has not raised its length for it.
-    pub(crate) async fn report_interrupted_write(&self, inode: &Inode) {
-        inode.lock_state().record_missed_length();
+    /// Follows a write of `range` whose caller was killed. The kernel has not raised its length for it.
+    pub(crate) async fn report_interrupted_write(&self, inode: &Inode, range: Range<u64>) {
+        inode.lock_state().record_missed_write(range);
         self.send_kernel_update(inode).await;
     }
 
     async fn write_draft(
-        &self,
+        self: &Arc<Self>,
         inode: &Arc<Inode>,
         handle_id: u64,
         offset: u64,
         data: &[u8],
         origin: WriteOrigin,
     ) -> Result<()> {
-        // The pages of a refused writeback would not reach the recovery directory.
-        let is_call = matches!(origin, WriteOrigin::Call { .. });
-        if is_call {
-            if let WriteOrigin::Call { caller, .. } = origin {
-                self.record_write_under_locks(inode, caller.thread_id);
-            }
-            self.validate_draft_locks(inode).await?;
-        }
         let (flags, caller) = match origin {
             WriteOrigin::Call { flags, caller } => (flags, Some(caller)),
             WriteOrigin::Writeback => (OFlags::empty(), None),
         };
-        let is_append = flags.contains(OFlags::APPEND);
+        let (is_call, is_append) = (caller.is_some(), flags.contains(OFlags::APPEND));
+        let cached_caller = caller.filter(|caller| caller.lock_owner.is_none());
         let requested = offset..offset.saturating_add(data.len() as u64);
+        if is_append {
+            self.check_append_offset(inode, offset).await?;
+        }
+        // The pages of a refused writeback would not reach the recovery directory.
+        if let Some(caller) = caller {
+            self.record_write_under_locks(inode, caller.thread_id);
+            self.validate_draft_locks(inode).await?;
+        }
         if !is_append {
             self.refresh_base(inode, requested.end).await;
         }
         let mut can_free_spool = true;
         let (mut locked, pieces) = loop {
-            let mut locked = inode.lock_content().await;
+            let mut locked = inode.lock_content_during_write().await;
             let (content, pieces) = {
                 let mut state = locked.lock_state();
                 match caller.filter(|_| !is_append) {
@@ -144,12 +124,6 @@ impl FileSystem {
                 }
                 let pieces = match origin {
                     WriteOrigin::Writeback => select_current_pieces(&mut state, &requested, data),
-                    // Only `RWF_NOAPPEND` gives this offset, also where `/proc` does not show that flag.
-                    _ if is_append
-                        && Some(offset) < state.get_handle(handle_id)?.min_kernel_length =>
-                    {
-                        return Err(Errno::EOPNOTSUPP);
-                    }
                     _ if is_append => vec![(state.get_length(), data)],
                     _ if state.is_blind_write(&requested) => return Err(Errno::ESTALE),
                     _ => vec![(offset, data)],
@@ -177,11 +151,22 @@ impl FileSystem {
             let mut length = state.get_length();
             if is_call {
                 let range = pieces[0].0..pieces[0].0 + data.len() as u64;
+                // The kernel keeps this length if the caller is killed.
+                state.kernel_cache.former_lengths.insert_length(length);
                 length = length.max(range.end);
-                match range.start == offset {
-                    true => state.record_direct_write(range),
-                    false => state.record_external_change(range),
+                match cached_caller {
+                    Some(caller) => self.record_cached_write(
+                        inode,
+                        &mut state,
+                        &requested,
+                        range,
+                        caller.thread_id,
+                    ),
+                    None if range == requested => state.record_direct_write(range),
+                    None => state.record_external_change(range),
                 }
+                state.kernel_cache.partial_append = (cached_caller.filter(|_| is_append))
+                    .and_then(|caller| PartialAppend::new(&requested, caller.thread_id));
             }
             let kind = if is_append { DraftKind::Append } else { DraftKind::Edit };
             let draft = state.record_change(kind, length);
@@ -199,9 +184,13 @@ impl FileSystem {
                 return Err(self.fail_write(&mut locked, error).await);
             }
         }
-        // With direct I/O the kernel sends no `fsync` for a synchronous write. `O_SYNC` includes
+        // Only a synchronous write through the page cache is followed by an `fsync`. `O_SYNC` includes
         // the bit of `O_DSYNC`.
-        if flags.intersects(OFlags::SYNC) { self.commit_draft(&mut locked).await } else { Ok(()) }
+        if flags.intersects(OFlags::SYNC) && cached_caller.is_none() {
+            self.commit_draft(&mut locked).await
+        } else {
+            Ok(())
+        }
     }
 
     /// A draft that lacks a write is never committed. That of an unlinked file stays usable.
@@ -259,10 +248,10 @@ impl FileSystem {
         let mut locked = self.lock_reported_content(inode).await?;
         let present_length = locked.lock_state().get_length();
         let length = compute_length(present_length);
-        // After a failed asynchronous write, the kernel truncates the file to the length that it knows.
+        // After a failed direct write, the kernel truncates the file to the length that it knows.
         if let Some(handle_id) = handle_id
             && (observed_length..present_length).contains(&length)
-            && !self.is_explicit_truncation(inode, handle_id, thread_id).await
+            && may_write_directly(inode, handle_id, thread_id).await
         {
             return Err(Errno::ESTALE);
         }
@@ -276,6 +265,7 @@ impl FileSystem {
                 content.truncate(length)?;
                 state.record_resize(length);
                 record_anonymous_edit(&mut state, content, length);
+                state.record_ordered_length(length);
             }
             is_shortened
         };
@@ -286,21 +276,6 @@ impl FileSystem {
             locked.lock_state().delay_padded_pages(handle_id, thread_id);
         }
         Ok(())
-    }
-
-    /// Returns whether the truncation by `thread_id` through `handle_id` is known not to be the kernel's.
-    async fn is_explicit_truncation(&self, inode: &Inode, handle_id: u64, thread_id: u32) -> bool {
-        if let Some((number, _)) = find_system_call(thread_id).await {
-            return number == libc::SYS_ftruncate;
-        }
-        if inode.lock_state().handles.get(&handle_id).is_none_or(|it| it.has_failed_write) {
-            return false;
-        }
-        // A write can also fail in the kernel, without a request.
-        let Some(process_id) = read_process_id(thread_id) else { return false };
-        let search =
-            self.memory_searches.run_search(process_id, move || lacks_asynchronous_io(thread_id));
-        tokio::time::timeout(RESIZE_UPDATE_TIMEOUT, search).await == Ok(Some(true))
     }
 
     /// Locks the content of `inode` at a time when the kernel knows its length.
@@ -383,17 +358,11 @@ impl FileSystem {
     }
 }
 
-/// Returns whether `/proc` shows `RWF_NOAPPEND` in the system call of `caller`. Its request lacks that
-/// flag. Linux before 6.9 refuses it with `EOPNOTSUPP`.
-async fn has_noappend_flag(caller: Caller) -> bool {
-    let call = find_system_call(caller.thread_id).await;
-    matches!(call, Some((libc::SYS_pwritev2, [.., flags])) if flags as i32 & libc::RWF_NOAPPEND != 0)
-}
-
-/// Returns the number and the arguments of the system call of `thread_id`, if `/proc` shows them.
-async fn find_system_call(thread_id: u32) -> Option<(i64, [u64; 6])> {
-    let read_call = move || read_system_call(&open_thread(thread_id)?, BLOCK_TIMEOUT);
-    tokio::task::spawn_blocking(read_call).await.ok()?
+/// Returns whether a write by `thread_id` through `handle_id` can bypass the page cache. It can fail in
+/// the kernel, without a request, and `fcntl` can set `O_DIRECT` at any time.
+async fn may_write_directly(inode: &Inode, handle_id: u64, thread_id: u32) -> bool {
+    inode.lock_state().handles.get(&handle_id).is_none_or(|handle| handle.is_direct)
+        || may_have_direct_descriptor(thread_id, inode.number).await
 }
 
 /// Returns the parts of `data`, a writeback of `range`, that no later change has replaced or removed,

@@ -1,7 +1,7 @@
 //! Makes the kernel send the modified pages of shared mappings.
 //!
-//! An invalidation would do that, but it also detaches the pages that a direct read has pinned as its
-//! destination, whose bytes are then lost. The watchdog therefore calls `sync_file_range`. It opens the
+//! An invalidation would do that, but it also detaches the pages that an `O_DIRECT` read of another file system
+//! has pinned as its destination, whose bytes are then lost. The watchdog therefore calls `sync_file_range`. It opens the
 //! inode by a random name in the mount point, which needs neither the index nor a lock of the file.
 //! In the same way it takes the kernel's lock of the inode for a truncation.
 
@@ -71,12 +71,17 @@ impl FileSystem {
     async fn sync_pages(&self, inode: &Arc<Inode>) -> bool {
         let is_success = self.run_on_file(inode, None, |path| Task::WriteBackPages { path }).await;
         if is_success {
-            self.session_threads.wait_for_earlier_requests().await;
-            while inode.lock_state().kernel_cache.writeback_count > 0 {
-                tokio::time::sleep(POLL_INTERVAL).await;
-            }
+            self.wait_for_writebacks(inode).await;
         }
         is_success
+    }
+
+    /// Waits for the writebacks of `inode` that the daemon has read.
+    pub(super) async fn wait_for_writebacks(&self, inode: &Inode) {
+        self.session_threads.wait_for_earlier_requests().await;
+        while inode.lock_state().kernel_cache.writeback_count > 0 {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
     }
 
     /// Waits for the running write to `inode`, and excludes later ones. Returns `None` after the
@@ -106,8 +111,7 @@ impl FileSystem {
         let Some(lock_sender) = lock_sender else { return Some(Err(Errno::EIO)) };
         let (lock, truncation) = oneshot::channel();
         let _ = lock_sender.send(KernelInodeLock(lock));
-        let attributes =
-            || InodeAttributes { timeout: Duration::ZERO, ..self.build_attributes(&inode) };
+        let attributes = || self.build_attributes(&inode);
         Some(truncation.await.map(|()| attributes()).map_err(|_| Errno::EIO))
     }
 
@@ -116,7 +120,7 @@ impl FileSystem {
         &self,
         inode: &Arc<Inode>,
         lock_sender: Option<oneshot::Sender<KernelInodeLock>>,
-        build_task: fn(OsString) -> Task,
+        build_task: impl FnOnce(OsString) -> Task,
     ) -> bool {
         // Ordinary handle IDs count from 1.
         let (id, (_release, release)) = (rand::random::<u64>() | 1 << 63, oneshot::channel());
@@ -152,7 +156,7 @@ impl FileSystem {
         self.lock_inodes().add_lookup(inode.number)?;
         // The kernel then discards these attributes. For a new time, it would drop every page.
         self.drop_pages(&inode, 0..0).await;
-        Some(InodeAttributes { timeout: Duration::ZERO, ..self.build_attributes(&inode) })
+        Some(self.build_attributes(&inode))
     }
 
     /// Answers the `open` of `inode_number` by `thread_id` if it belongs to a writeback.

@@ -73,17 +73,34 @@ impl Invalidator {
     /// Raises the kernel's length of `inode_number` to `length`, and changes no page. The kernel does
     /// that before it locks the last page, so a thread that stays blocked is not awaited.
     pub(super) fn raise_length(&self, inode_number: u64, length: u64) {
+        self.run_until_blocked(move |invalidator| {
+            invalidator.store_last_byte(inode_number, length)
+        });
+    }
+
+    /// Returns whether the page at `offset` is gone. Otherwise it is locked, and is dropped later.
+    pub(super) fn drop_unlocked_page(&self, inode_number: u64, offset: u64) -> bool {
+        let range = offset..offset + PAGE_BYTES;
+        self.run_until_blocked(move |invalidator| _ = invalidator.drop_range(inode_number, &range))
+    }
+
+    /// Returns whether `notify` has ended. If it stays blocked instead, its thread continues.
+    fn run_until_blocked(&self, notify: impl FnOnce(&Self) + Clone + Send + 'static) -> bool {
         let (sender, reports) = mpsc::channel();
         self.spawn_thread(move |invalidator| {
             let _ = sender.send(Some(read_own_thread_id()));
-            invalidator.store_last_byte(inode_number, length);
+            notify(&invalidator);
             let _ = sender.send(None);
         });
-        let Ok(Some(thread_id)) = reports.recv() else { return };
+        let Ok(Some(thread_id)) = reports.recv() else { return false };
         let mut blocked_count = 0;
-        while blocked_count < 2 && reports.recv_timeout(RETRY_DELAY).is_err() {
+        while blocked_count < 2 {
+            if reports.recv_timeout(RETRY_DELAY).is_ok() {
+                return true;
+            }
             blocked_count = if is_blocked(thread_id) { blocked_count + 1 } else { 0 };
         }
+        false
     }
 
     /// Only a store raises the length. The kernel sets it before it copies the
@@ -186,10 +203,11 @@ fn read_own_thread_id() -> i32 {
 }
 
 /// Returns whether `thread_id` sleeps in its notification, or `/proc` cannot tell. Before that it can
-/// sleep too, in an allocation or a page fault.
+/// sleep too, in an allocation or a page fault. A process needs no right to inspect its own threads.
 fn is_blocked(thread_id: i32) -> bool {
-    // The parser of `procfs` fails for a thread in a page fault.
-    let Ok(call) = fs::read_to_string(format!("/proc/{thread_id}/syscall")) else { return true };
+    let Ok(call) = fs::read_to_string(format!("/proc/self/task/{thread_id}/syscall")) else {
+        return true;
+    };
     let number = call.split(' ').next().and_then(|number| number.parse().ok());
     matches!(number, Some(libc::SYS_write | libc::SYS_writev))
 }

@@ -7,10 +7,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-/// The most data in one [`Task::StoreBytes`].
-pub(crate) const MAX_STORE_BYTES: usize = 32 << 10;
-/// Exceeds the length of a message with that data, or with the longest path.
-const MAX_MESSAGE_BYTES: usize = MAX_STORE_BYTES + 1024;
+/// Exceeds the length of a message with the longest path.
+const MAX_MESSAGE_BYTES: usize = 8 << 10;
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Message {
@@ -31,6 +29,8 @@ pub(crate) enum Task {
     /// Drops the attributes and the pages in `range`. Modified pages are written back first. Fails
     /// if the kernel does not have the inode.
     DropPages { inode_number: u64, range: Range<u64> },
+    /// Drops the page at `offset`. If it is locked, this fails, and the page is dropped later.
+    DropUnlockedPage { inode_number: u64, offset: u64 },
     /// Makes the kernel's length at least `length`, which is not 0. It waits for no page.
     RaiseLength { inode_number: u64, length: u64 },
     /// Makes the kernel fetch the attributes of an inode that `process_id` has open.
@@ -43,8 +43,8 @@ pub(crate) enum Task {
     WriteBackPages { path: OsString },
     /// Calls `ftruncate` for the file `path`, during which the kernel holds the lock of its inode.
     TruncateFile { path: OsString },
-    /// Stores `data` at `address` of `thread_id`, if that still waits in the system call `call`.
-    StoreBytes { thread_id: u32, call: (i64, [u64; 6]), address: u64, data: Vec<u8> },
+    /// Succeeds if the kernel's length of the file `path` is `length`.
+    CompareLength { path: OsString, length: u64 },
     /// Makes the kernel forget `name` in the directory `parent`, and waits for that directory's lock.
     DropName { parent: u64, name: String },
 }

@@ -16,34 +16,27 @@ use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 use std::time::Duration;
 
-pub(crate) use message::{MAX_STORE_BYTES, Message, Task};
+pub(crate) use message::{Message, Task};
 use parking_lot::Mutex;
 pub use process::run_watchdog;
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::ioctl::{Opcode, Setter, ioctl, opcode};
 use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
 use tokio::process::{Child, Command};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
-use tokio_util::task::TaskTracker;
 
 use crate::processes::{parse_field, read_thread_state};
 
 const FUSE_DEV_IOC_CLONE: Opcode = opcode::read::<u32>(229, 0);
 const GENERATION_VARIABLE: &str = "WATCHDOG_GENERATION";
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(250);
-const SOCKET_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// The socket to the watchdog. Messages stay in it while the process is being restarted.
 pub(crate) struct Watchdog {
     daemon_end: File,
     watchdog_end: OwnedFd,
     pending_tasks: Arc<Mutex<PendingTasks>>,
-    /// Held by the store that waits for space in the socket.
-    store_turn: tokio::sync::Mutex<()>,
-    /// The waits for killed watchdogs that still have threads. It is closed, and still accepts more.
-    predecessors: TaskTracker,
 }
 
 #[derive(Default)]
@@ -60,9 +53,7 @@ impl Watchdog {
             socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
         let daemon_end = File::from(daemon_end);
         let mut replies = daemon_end.try_clone()?;
-        let (pending_tasks, store_turn, predecessors) = Default::default();
-        let watchdog = Self { daemon_end, watchdog_end, pending_tasks, store_turn, predecessors };
-        watchdog.predecessors.close();
+        let watchdog = Self { daemon_end, watchdog_end, pending_tasks: Arc::default() };
         let pending_tasks = watchdog.pending_tasks.clone();
         std::thread::Builder::new().spawn(move || {
             let mut reply = [0; 9];
@@ -85,9 +76,7 @@ impl Watchdog {
 
     /// Returns whether `task` has succeeded. The caller must hold nothing that its requests need.
     pub(crate) async fn run_task(&self, task: Task) -> bool {
-        let is_store = matches!(task, Task::StoreBytes { .. });
         loop {
-            let store_turn = if is_store { Some(self.wait_for_socket_space().await) } else { None };
             let (token, (sender, receiver)) = (rand::random(), oneshot::channel());
             let generation = {
                 let mut tasks = self.pending_tasks.lock();
@@ -95,27 +84,13 @@ impl Watchdog {
                 tasks.generation
             };
             self.send_message(&Message::RunTask { task: task.clone(), token, generation });
-            drop(store_turn);
             match receiver.await {
                 Ok(is_success) => return is_success,
                 // After the release of the first attempt's handle, a second would really truncate.
                 Err(_) if matches!(task, Task::TruncateFile { .. }) => return false,
-                // The first attempt must not land after the read has returned.
-                Err(_) if is_store => self.predecessors.wait().await,
                 Err(_) => {}
             }
         }
-    }
-
-    /// Stores would fill the socket of a dead watchdog, and block the task that restarts it. The socket
-    /// is writable while at most a quarter of its buffer is used.
-    async fn wait_for_socket_space(&self) -> tokio::sync::MutexGuard<'_, ()> {
-        let turn = self.store_turn.lock().await;
-        let no_wait = Some(&Timespec { tv_sec: 0, tv_nsec: 0 });
-        while poll(&mut [PollFd::new(&self.daemon_end, PollFlags::OUT)], no_wait) != Ok(1) {
-            sleep(SOCKET_POLL_INTERVAL).await;
-        }
-        turn
     }
 
     /// Sends `task` without waiting for it. A restart of the watchdog can lose it.
@@ -193,7 +168,7 @@ pub(crate) async fn supervise_watchdog(
             return Err(io::Error::other(format!("the watchdog process failed with {status}")));
         }
         tracing::warn!(?status, "restarting the watchdog process");
-        watchdog.predecessors.spawn(async move { child.wait().await });
+        tokio::spawn(async move { child.wait().await });
         child =
             command.env(GENERATION_VARIABLE, watchdog.begin_generation().to_string()).spawn()?;
         on_restart();

@@ -4,7 +4,6 @@
 
 use std::fs::File;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::Duration;
 
@@ -12,7 +11,6 @@ use rustix::fs::{AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxFlags, openat2, 
 use rustix::io::Errno;
 
 use crate::open_inodes::iter_descriptors;
-use crate::system_calls::{BLOCK_TIMEOUT, open_thread, read_system_call};
 
 /// The kernel discards attributes that another reply has overtaken, and moves no directory while
 /// any rename between directories runs. Both calls are therefore repeated.
@@ -76,27 +74,9 @@ pub(super) fn look_up_directory(path: &Path) -> bool {
     false
 }
 
-/// Stores `data` at `address` of `thread_id`, which waits in `call`. Returns `None` if that has failed.
-///
-/// This write pins each page too, so it is repeated until the mapping has the bytes. Their page is then
-/// dirty or written back.
-pub(super) fn store_bytes(
-    thread_id: u32,
-    call: (i64, [u64; 6]),
-    address: u64,
-    data: &[u8],
-) -> Option<()> {
-    let memory =
-        File::options().read(true).write(true).open(format!("/proc/{thread_id}/mem")).ok()?;
-    // The descriptor stays with the address space that it has opened, also after an `execve`.
-    read_system_call(&open_thread(thread_id)?, BLOCK_TIMEOUT).filter(|current| *current == call)?;
-    let mut stored = vec![0; data.len()];
-    for _ in 0..MAX_ATTEMPT_COUNT {
-        memory.write_all_at(data, address).ok()?;
-        memory.read_exact_at(&mut stored, address).ok()?;
-        if stored == data {
-            return Some(());
-        }
-    }
-    None
+/// Returns whether the kernel's own length of the file `path` is `length`.
+pub(super) fn has_length(path: &Path, length: u64) -> bool {
+    let Ok(file) = File::open(path) else { return false };
+    let flags = AtFlags::STATX_DONT_SYNC | AtFlags::EMPTY_PATH;
+    statx(file, "", flags, StatxFlags::SIZE).is_ok_and(|attributes| attributes.stx_size == length)
 }

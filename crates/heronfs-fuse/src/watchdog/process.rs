@@ -16,7 +16,7 @@ use rustix::time::{
 
 use super::invalidation::Invalidator;
 use super::probes::{
-    look_up_directory, refresh_attributes, refresh_file_attributes, store_bytes, write_back_pages,
+    has_length, look_up_directory, refresh_attributes, refresh_file_attributes, write_back_pages,
 };
 use super::{GENERATION_VARIABLE, Message, Task};
 
@@ -97,6 +97,9 @@ pub fn run_watchdog() -> io::Result<()> {
 fn run_task(invalidator: &Invalidator, task: Task) -> bool {
     match task {
         Task::DropPages { inode_number, range } => invalidator.drop_range(inode_number, &range),
+        Task::DropUnlockedPage { inode_number, offset } => {
+            invalidator.drop_unlocked_page(inode_number, offset)
+        }
         Task::RaiseLength { inode_number, length } => {
             invalidator.raise_length(inode_number, length);
             true
@@ -110,9 +113,7 @@ fn run_task(invalidator: &Invalidator, task: Task) -> bool {
         Task::TruncateFile { path } => {
             File::options().write(true).open(path).and_then(|file| file.set_len(0)).is_ok()
         }
-        Task::StoreBytes { thread_id, call, address, data } => {
-            store_bytes(thread_id, call, address, &data).is_some()
-        }
+        Task::CompareLength { path, length } => has_length(path.as_ref(), length),
         Task::DropName { parent, name } => invalidator.drop_name(parent, &name),
     }
 }

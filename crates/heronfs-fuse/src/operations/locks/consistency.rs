@@ -2,7 +2,6 @@
 //! version, and a release commits their writes.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use fuser::Errno;
 use heronfs_client::{Condition, Entry, Error, ErrorKind, File, LockMode, NodeLock, OpenOptions};
@@ -16,10 +15,6 @@ use crate::inode::{Inode, InodeState, LockUse, LockedInode};
 use crate::kernel_cache::ALL_PAGES;
 use crate::lock_table::{Lock, WHOLE_FILE};
 use crate::operations::commit::build_options;
-
-/// A page read waits this long for outdated descriptors to be locked or closed.
-const OUTDATED_READER_TIMEOUT: Duration = Duration::from_secs(1);
-const OUTDATED_READER_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Returns whether a release must commit the draft. It commits neither the truncation by a process
 /// that has not had the lock, nor, under a shared lock, the writes of processes that take no locks.
@@ -128,6 +123,7 @@ impl FileSystem {
         }
         for other in &inodes {
             self.synchronize_kernel(other).await;
+            self.find_unmapped_readers(other).await;
         }
         Ok(())
     }
@@ -254,22 +250,5 @@ impl FileSystem {
                 self.fail_draft(&mut locked, error.clone()).await;
             }
         }
-    }
-
-    /// Precedes a reply with pages. Every mapping of `inode` would see them, so this fails while
-    /// a descriptor that takes no locks may have pages of an earlier version.
-    pub(in crate::operations) async fn wait_for_outdated_readers(
-        &self,
-        inode: &Inode,
-    ) -> Result<()> {
-        let mut deadline = None;
-        while inode.lock_state().has_outdated_page_reader() {
-            let now = Instant::now();
-            if now >= *deadline.get_or_insert(now + OUTDATED_READER_TIMEOUT) {
-                return Err(Errno::ESTALE);
-            }
-            tokio::time::sleep(OUTDATED_READER_POLL_INTERVAL).await;
-        }
-        Ok(())
     }
 }

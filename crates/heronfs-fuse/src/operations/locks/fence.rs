@@ -41,10 +41,10 @@ fn is_changed_since(state: &InodeState, start: BootTime) -> bool {
 }
 
 /// A lost lock also fails the changes of unrelated processes.
-fn find_relation_for_commit(holders: &Holders, inode: &Inode) -> Relation {
+fn find_relation_for_commit(holders: &Holders, inode: &Inode, counts_pages: bool) -> Relation {
     match holders.node_lock.is_lost_for(&inode.volume) {
         true => Relation::Holder,
-        false => holders.find_file_relation(inode),
+        false => holders.find_file_relation(inode, counts_pages),
     }
 }
 
@@ -103,7 +103,7 @@ impl FileSystem {
     /// Returns the locks that must outlast the commit of the draft of `inode`.
     pub(in crate::operations) fn list_draft_locks(&self, inode: &Inode) -> Vec<Arc<NodeLock>> {
         let mut all_holders = self.list_holders(|_| true);
-        all_holders.retain(|holders| holders.find_file_relation(inode) == Relation::Holder);
+        all_holders.retain(|holders| holders.find_file_relation(inode, false) == Relation::Holder);
         let mut node_locks = Vec::from_iter(all_holders.into_iter().map(|it| it.node_lock));
         let own_lock = self.find_required_lock(inode, &inode.lock_state());
         node_locks.extend(own_lock.filter(|own| node_locks.iter().all(|it| !Arc::ptr_eq(it, own))));
@@ -292,13 +292,15 @@ impl FileSystem {
         holders: &Holders,
         must_fail: bool,
     ) -> Result<()> {
-        if find_relation_for_commit(holders, inode) < Relation::Holder {
+        if find_relation_for_commit(holders, inode, true) < Relation::Holder {
             return self.commit_other_draft(inode, holders, must_fail, false).await;
         }
+        // Otherwise only the writeback shows whether its pages belong to a mapping.
+        let is_holders_file = find_relation_for_commit(holders, inode, false) == Relation::Holder;
         if !holders.is_written_back || holders.node_lock.is_lost() {
             self.write_back_pages(inode).await;
         }
-        let result = self.commit_other_draft(inode, holders, must_fail, true).await;
+        let result = self.commit_other_draft(inode, holders, must_fail, is_holders_file).await;
         match has_general_failure(&[result]) {
             true => result,
             false => inode.lock_state().check_unlock_error(holders.granted_at).and(result),
@@ -327,7 +329,7 @@ impl FileSystem {
         let relation = if is_holders_file {
             Relation::Holder
         } else {
-            find_relation_for_commit(holders, inode)
+            find_relation_for_commit(holders, inode, false)
         };
         if relation < Relation::Holder {
             if let Some(draft) = &mut locked.lock_state().draft {

@@ -87,11 +87,14 @@ impl Holders {
         if has_inherited_lock { Relation::Holder } else { relation }
     }
 
-    /// Returns the closest relation among the writers of `inode`.
-    pub(super) fn find_file_relation(&self, inode: &Inode) -> Relation {
+    /// Returns the closest relation among the writers of `inode`. If `counts_pages`, any page that a
+    /// mapping can have modified counts as a write.
+    pub(super) fn find_file_relation(&self, inode: &Inode, counts_pages: bool) -> Relation {
         let (thread_ids, is_anonymous) = {
             let state = inode.lock_state();
-            (state.list_possible_writers(), state.may_have_anonymous_writes())
+            let is_anonymous = state.draft.as_ref().is_some_and(|draft| draft.has_anonymous_writes)
+                || (counts_pages && state.may_have_dirty_pages());
+            (state.list_possible_writers(is_anonymous), is_anonymous)
         };
         let keys = (inode.number, 0)..=(inode.number, u32::MAX);
         let recorded = self.relations.lock().range(keys).map(|(_, &relation)| relation).max();

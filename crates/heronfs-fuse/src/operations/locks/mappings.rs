@@ -42,7 +42,7 @@ impl FileSystem {
     }
 
     async fn write_back_holders_pages(&self, holders: &Holders, mut inodes: Vec<Arc<Inode>>) {
-        inodes.retain(|inode| holders.find_file_relation(inode) == Relation::Holder);
+        inodes.retain(|inode| holders.find_file_relation(inode, true) == Relation::Holder);
         join_all(inodes.iter().map(|inode| self.write_back_pages(inode))).await;
     }
 

@@ -13,6 +13,7 @@ mod holders;
 mod mappings;
 mod observed_versions;
 mod outage;
+mod outdated_readers;
 mod release;
 mod sqlite;
 

@@ -163,6 +163,7 @@ impl FileSystem {
                 }
             });
         }
+        self.drop_holders_pages(&reference.target).await;
         // Not earlier, so that local waiters compete with those of other mounts.
         reference.file.released.notify_waiters();
         result

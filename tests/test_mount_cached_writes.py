@@ -1,0 +1,113 @@
+"""Writes that the kernel copies into its pages before the daemon sees them."""
+
+import errno
+import mmap
+import os
+import re
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from local_cluster import REPOSITORY
+from lock_helpers import run_local_call
+from mount_helpers import append_bytes, expect_errno, map_without_descriptor, repeat_in_thread
+from test_mount_open_files import RWF_NOAPPEND
+
+PAGE_BYTES = mmap.PAGESIZE
+
+
+def test_daemon_uses_no_interface_that_needs_the_right_to_trace():
+    interfaces = r"/(?<!self/task/\{thread_id\}/)(syscall|mem|stack|personality)\b\""
+    calls = r"\.(syscall|mem)\(\)|ptrace|process_vm_|pidfd_getfd"
+    paths = list((REPOSITORY / "crates/heronfs-fuse/src").rglob("*.rs"))
+    assert paths
+    assert [
+        path.name for path in paths if re.search(f"{interfaces}|{calls}", path.read_text())
+    ] == []
+
+
+@pytest.mark.parametrize("length", [8, PAGE_BYTES, 2 * PAGE_BYTES + 8])
+def test_page_that_is_loaded_again_during_a_write_has_its_bytes(directory, length):
+    directory.write_remote("file", bytes(3 * PAGE_BYTES))
+    with (
+        open(directory / "file", "r+b", buffering=0) as file,
+        open(os.memfd_create("copy"), "wb") as copy,
+        map_without_descriptor(file.fileno(), length) as mapping,
+        open(directory / "file", "rb", buffering=0) as reader,
+    ):
+
+        def reload_pages():
+            # The kernel drops all pages when it finds a new time.
+            os.utime(file.fileno())
+            os.pread(reader.fileno(), length, 0)
+
+        def load_pages():
+            copy.seek(0)
+            os.sendfile(copy.fileno(), reader.fileno(), 0, length)
+
+        with repeat_in_thread(reload_pages), repeat_in_thread(load_pages):
+            for value in range(500):
+                content = bytes([value % 256]) * length
+                os.pwrite(file.fileno(), content, 0)
+                assert mapping.raw == content
+
+
+def test_refused_write_leaves_no_bytes_in_a_mapping(directory):
+    directory.write_remote("file", b"a" * 10)
+    with (
+        open(directory / "file", "a+b", buffering=0) as file,
+        mmap.mmap(file.fileno(), 0) as mapping,
+    ):
+        mapping[:1] = b"A"
+        with expect_errno(errno.EOPNOTSUPP):
+            os.pwritev(file.fileno(), [b"b"], 5, RWF_NOAPPEND)
+        assert mapping[:] == os.pread(file.fileno(), 99, 0) == b"A" + b"a" * 9
+    assert directory.read_remote("file") == b"A" + b"a" * 9
+
+
+def test_mapping_keeps_its_stores_into_a_page_that_a_write_has_filled(directory):
+    directory.write_remote("file", b"a" * PAGE_BYTES)
+    with open(directory / "file", "r+b", buffering=0) as file:
+        assert file.read(1) == b"a"
+        file.truncate(0)
+        os.pwrite(file.fileno(), b"b" * PAGE_BYTES, 0)
+        with map_without_descriptor(file.fileno(), 1) as mapping:
+            mapping[0] = b"c"
+    assert directory.read_remote("file") == b"c" + b"b" * (PAGE_BYTES - 1)
+
+
+def test_written_page_of_a_failed_draft_is_not_read_again(directory):
+    directory.write_remote("file", b"a" * PAGE_BYTES)
+    writer = os.open(directory / "file", os.O_WRONLY)
+    os.write(writer, b"b" * PAGE_BYTES)
+    with open(directory / "file", "rb", buffering=0) as reader:
+        assert reader.read(1) == b"b"
+        directory.write_remote("file", b"c")
+        assert run_local_call("close", writer) == "ESTALE"
+        assert run_local_call("read", reader.fileno(), 1) == "ESTALE"
+
+
+@pytest.mark.parametrize("flags", [0, os.O_DSYNC], ids=["plain", "O_DSYNC"])
+def test_append_across_a_page_boundary_is_not_split_by_another_host(
+    directory, second_directory, flags
+):
+    record_bytes, record_count = 3000, 100
+    directory.write_remote("log", b"")
+
+    def append_records(path, letter):
+        with (
+            open(os.open(path, os.O_RDWR | os.O_APPEND | flags), "r+b", buffering=0) as file,
+            # Each of these lookups commits the draft if the other host has appended.
+            repeat_in_thread(path.stat),
+            repeat_in_thread(lambda: append_bytes(path, b"c" * record_bytes)),
+        ):
+            for _ in range(record_count):
+                assert file.write(letter * record_bytes) == record_bytes
+
+    with ThreadPoolExecutor(2) as pool:
+        list(pool.map(append_records, [directory / "log", second_directory / "log"], [b"a", b"b"]))
+    content = directory.read_remote("log")
+    records = [content[start:][:record_bytes] for start in range(0, len(content), record_bytes)]
+    assert [len(set(record)) for record in records] == [1] * len(records)
+    assert [content.count(letter) for letter in (b"a", b"b")] == [record_bytes * record_count] * 2
+    assert (directory / "log").read_bytes() == (second_directory / "log").read_bytes() == content
