@@ -25,7 +25,8 @@ tests:
       - {series: 'heronfs_unreachable_peers{instance="a"}', values: "1x40"}
       - {series: 'heronfs_corrupt_chunks_total{instance="a"}', values: "0x20 1x20"}
       - {series: 'heronfs_credential_expiry_timestamp_seconds{instance="a"}', values: "86400x40"}
+      - {series: 'heronfs_certificate_expiry_timestamp_seconds{instance="a"}', values: "43200x40"}
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 40m
-        exp_samples: [{labels: "{}", value: 11}]
+        exp_samples: [{labels: "{}", value: 12}]

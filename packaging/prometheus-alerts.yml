@@ -80,3 +80,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A fleet credential expires within 90 days. Rotate it."
+
+      - alert: HeronfsCertificateNotRenewed
+        # A machine renews its certificate of 90 days when it starts, and daily.
+        expr: heronfs_certificate_expiry_timestamp_seconds - time() < 45 * 86400 and heronfs_certificate_expiry_timestamp_seconds < heronfs_credential_expiry_timestamp_seconds
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot renew its certificate. A seed needs a valid peer.pem."

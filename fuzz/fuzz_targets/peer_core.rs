@@ -174,7 +174,8 @@ impl Harness {
                 );
             }
             Action::Witness(sender, confirmed, verified) => {
-                let reply = WitnessReply { nonce: self.witness_nonce, confirmed, verified, digest: None };
+                let reply =
+                    WitnessReply { nonce: self.witness_nonce, confirmed, verified, digest: None };
                 self.deliver_message(sender, build_replica_message(ReplicaBody::Witness(reply)));
             }
             Action::Request(caller, request) => self.deliver_input(PeerInput::Request(

@@ -76,7 +76,12 @@ pub fn list_index_requests() -> Vec<IndexRequest> {
             target: "a".into(),
             attributes: attributes(),
         },
-        Mutation::Remove { path: parse_path("d"), condition, mode: RemoveMode::Recursive, command_id: None },
+        Mutation::Remove {
+            path: parse_path("d"),
+            condition,
+            mode: RemoveMode::Recursive,
+            command_id: None,
+        },
         Mutation::Grant { user: "u2".into(), access: Access::Write },
         Mutation::SetQuota(Some(250)),
         Mutation::SetRetention(std::time::Duration::from_secs(100)),

@@ -90,7 +90,13 @@ impl LocalCluster {
     pub fn bootstrap(&self) -> Result<(), LocalError> {
         let timeout = format!("--timeout={}s", 120 + self.peers.len() / 10);
         let peer_count = self.peers.len().to_string();
-        self.run_setup_command(&["bootstrap", "--min-peers", &peer_count, &timeout])?;
+        let bootstrap = ["bootstrap", "--min-peers", &peer_count, &timeout];
+        self.run_setup_command(&bootstrap)?;
+        if self.options.certificate_lifetime.is_some() {
+            self.migrate_peers()?;
+            // The repeat waits until the restarted peers have joined.
+            self.run_setup_command(&bootstrap)?;
+        }
         self.run_setup_command(&["volume", "create", VOLUME, &timeout])?;
         self.run_setup_command(&["stat", &format!("/{VOLUME}"), &timeout])?;
         let mut script = Vec::new();
@@ -105,6 +111,11 @@ impl LocalCluster {
         let indexes = self.peers.len()..self.peers.len() + count;
         let peers: Vec<_> = indexes.clone().map(|index| self.build_peer(index)).collect();
         self.peers.extend(peers);
+        if let Some(lifetime) = self.options.certificate_lifetime
+            && self.environment_path().exists()
+        {
+            self.enroll_peers(&Vec::from_iter(indexes.clone()), lifetime)?;
+        }
         // The seeds start first, so that the others join at their first attempt.
         let is_seed = |index: &usize| self.seeds.contains(&self.peers[*index].address());
         let (seeds, others): (Vec<_>, Vec<_>) = indexes.partition(is_seed);
@@ -201,15 +212,21 @@ impl LocalCluster {
         Ok(table)
     }
 
+    pub(crate) fn options(&self) -> &ClusterOptions {
+        &self.options
+    }
+
+    pub(crate) fn get_zone(&self, peer_index: usize) -> Option<String> {
+        peer_index.checked_rem(self.options.zone_count).map(|index| format!("zone-{index}"))
+    }
+
     fn build_peer(&self, index: usize) -> LocalPeer {
         let mut command = self.build_client_command();
         command.env("HERONFS_CREDENTIAL", self.directory().join("credentials/peer.pem"));
         // A development machine may have less free space than a workstation reserves.
         command.env("HERONFS_RESERVE", "0");
         command.arg("peer").args(&self.options.peer_arguments);
-        if let Some(zone_index) = index.checked_rem(self.options.zone_count) {
-            command.arg(format!("--zone=zone-{zone_index}"));
-        }
+        command.args(self.get_zone(index).map(|zone| format!("--zone={zone}")));
         if let Some(first_group_id) = self.options.first_group_id {
             command.gid(first_group_id + index as u32);
         }
@@ -229,15 +246,24 @@ impl LocalCluster {
             &format!("--chunk-size={}", parameters.chunk_size.bytes()),
             &format!("--target-copies={}", parameters.target_copies),
         ])
+        .map(drop)
     }
 
-    /// Runs a subcommand in the cluster's directory. A conflict means that an earlier run did it.
-    fn run_setup_command(&self, arguments: &[&str]) -> Result<(), LocalError> {
-        let mut command = self.build_client_command();
+    pub(crate) fn run_setup_command(&self, arguments: &[&str]) -> Result<String, LocalError> {
+        self.run_command(self.build_client_command(), arguments)
+    }
+
+    /// Runs a subcommand in the cluster's directory, and returns its output. A conflict means that
+    /// an earlier run did it.
+    pub(crate) fn run_command(
+        &self,
+        mut command: Command,
+        arguments: &[&str],
+    ) -> Result<String, LocalError> {
         command.args(arguments).current_dir(self.directory());
         let output = command.output().with_context("run", &self.options.program)?;
         if matches!(output.status.code(), Some(0 | CONFLICT_EXIT_CODE)) {
-            return Ok(());
+            return Ok(String::from_utf8_lossy(&output.stdout).into_owned());
         }
         let message = String::from_utf8_lossy(&output.stderr);
         Err(LocalError::Process {

@@ -12,6 +12,7 @@
 
 mod addresses;
 mod cluster;
+mod enrollment;
 mod error;
 mod options;
 mod peer;

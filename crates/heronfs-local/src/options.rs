@@ -1,6 +1,7 @@
 //! The settings of a local cluster.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use heronfs_proto::ClusterParameters;
 
@@ -26,6 +27,9 @@ pub struct ClusterOptions {
     pub peer_arguments: Vec<String>,
     /// Peer `i` runs with this group ID plus `i`, which packet filters can match. Needs root.
     pub first_group_id: Option<u32>,
+    /// If it is set, only the seeds keep the fleet credential once the index is founded. The other
+    /// peers are enrolled, with certificates of this lifetime.
+    pub certificate_lifetime: Option<Duration>,
 }
 
 impl ClusterOptions {
@@ -40,6 +44,7 @@ impl ClusterOptions {
             zone_count: 0,
             peer_arguments: vec![],
             first_group_id: None,
+            certificate_lifetime: None,
         }
     }
 }

@@ -16,6 +16,7 @@ use crate::error::{IoContext, ignore_not_found};
 
 const START_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
+const MACHINE_CERTIFICATE_FILE_NAME: &str = "machine.pem";
 
 /// A peer that can be killed, paused, wiped and restarted, from any thread. It keeps its address.
 #[derive(Debug)]
@@ -53,6 +54,11 @@ impl LocalPeer {
     /// Returns the peer's data directory.
     pub fn data_directory(&self) -> PathBuf {
         self.directory.join("data")
+    }
+
+    /// Returns whether the peer starts with its own certificate instead of the fleet credential.
+    pub fn is_enrolled(&self) -> bool {
+        self.data_directory().join(MACHINE_CERTIFICATE_FILE_NAME).exists()
     }
 
     /// Returns the file that receives the peer's standard error, across restarts.
@@ -117,13 +123,13 @@ impl LocalPeer {
         self.process.lock().is_paused = false;
     }
 
-    /// Kills the peer and removes everything in its data directory except its identity.
+    /// Kills the peer and removes everything in its data directory except its identity and certificate.
     pub fn wipe(&self) -> Result<(), LocalError> {
         self.kill();
         let directory = self.data_directory();
         for entry in fs::read_dir(&directory).with_context("list", &directory)? {
             let path = entry.with_context("list", &directory)?.path();
-            if !path.ends_with("identity") {
+            if !path.ends_with("identity") && !path.ends_with(MACHINE_CERTIFICATE_FILE_NAME) {
                 let remove = if path.is_dir() { fs::remove_dir_all } else { fs::remove_file };
                 ignore_not_found(remove(&path)).with_context("remove", &path)?;
             }
@@ -145,6 +151,9 @@ impl LocalPeer {
         let log = File::options().create(true).append(true).open(&log_path);
         let Process { command, child, is_paused } = &mut *self.process.lock();
         *is_paused = false;
+        if self.is_enrolled() {
+            command.env_remove("HERONFS_CREDENTIAL");
+        }
         let result = command.stderr(log.with_context("open", &log_path)?).spawn();
         // This closes the log, so that a large cluster holds no descriptor per peer.
         command.stderr(Stdio::null());

@@ -6,6 +6,7 @@ use heronfs_proto::index::{
 use heronfs_proto::{Access, GrantRemoval, Identity, Role};
 
 use crate::Genesis;
+use crate::enrollment::{authorize_enrollment_mutation, authorize_enrollment_query};
 use crate::error::{Result, StorageError, check_argument, check_limit, split_failure};
 use crate::keys;
 use crate::state::{State, Table, WritableState};
@@ -87,6 +88,10 @@ impl<T: Table> State<T> {
             // A volume ID has 64 random bits, so this confirms no guessed name.
             | Query::GetDeletedVolume(_)
             | Query::GetFeatureLevel => self.check_root_group(),
+            Query::Enrollment(query) => {
+                self.check_root_group()?;
+                authorize_enrollment_query(identity, query)
+            }
             Query::GetLastDeletedVolume(_) => {
                 self.check_root_group()?;
                 check_role(identity, &[Role::Admin, Role::Peer])
@@ -106,6 +111,10 @@ impl<T: Table> State<T> {
             | Mutation::Revoke { .. } => {
                 self.check_root_group()?;
                 check_role(identity, &[Role::Admin])
+            }
+            Mutation::Enrollment(mutation) => {
+                self.check_root_group()?;
+                authorize_enrollment_mutation(identity, mutation)
             }
             Mutation::Grant { .. }
             | Mutation::SetQuota(_)

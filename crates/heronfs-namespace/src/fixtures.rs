@@ -2,6 +2,7 @@
 
 use heronfs_fixtures::{FixtureFile, Format};
 use heronfs_proto::consensus::{Configuration, GenesisRecord, LogEntry};
+use heronfs_proto::enrollment::{MachineRecord, TokenRecord};
 use heronfs_proto::index::{
     IndexError, MultipartUpload, Part, RenameRecord, Reply, Usage, VolumeRecord,
 };
@@ -62,6 +63,7 @@ fn extensible_types_match_the_encoded_fixtures() {
     for level in (FeatureLevel::LEVEL_3.0..=FeatureLevel::MAX.0).map(FeatureLevel) {
         let mut file = FixtureFile::open(&format!("level-{level}"), Format::Extensible(level));
         file.check_type::<Command>("Command", is_stored);
+        file.check_type::<(MachineRecord, TokenRecord)>("Enrollment", is_stored);
         file.check_type::<RenameRecord>("RenameRecord", is_stored);
         check_records(&mut file);
         file.assert_compatible();

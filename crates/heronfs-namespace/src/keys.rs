@@ -389,3 +389,8 @@ pub(crate) fn session_lock(lock_id: LockId) -> Key<(NodeId, LockMode)> {
 pub(crate) fn expired_lock(node_id: NodeId) -> Key<LockId> {
     from_tag(46).with_number(node_id.0 % (1 << 16))
 }
+
+/// The prefix of the keys of [`crate::enrollment`].
+pub(crate) fn enrollment<V>() -> Key<V> {
+    from_tag(110)
+}

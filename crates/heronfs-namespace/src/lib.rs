@@ -10,6 +10,7 @@ mod children;
 mod command;
 mod discard_scan;
 mod discardable;
+mod enrollment;
 mod epochs;
 mod error;
 mod files;

@@ -120,6 +120,9 @@ impl WritableState<'_> {
             Mutation::DeleteVolume { name, volume } => self.delete_volume(name, *volume).and(DONE),
             Mutation::ContinueAfter(volume) => self.continue_after(*volume).and(DONE),
             Mutation::RaiseFeatureLevel(level) => self.raise_feature_level(*level).and(DONE),
+            Mutation::Enrollment(mutation) => {
+                self.apply_enrollment_mutation(identity, mutation).map(Outcome::Enrollment)
+            }
             Mutation::Revoke { name } => self.revoke_credential(name).and(DONE),
         }
     }

@@ -132,6 +132,7 @@ impl<T: Table> State<T> {
             Query::GetLastDeletedVolume(name) => {
                 Reply::DeletedVolume(self.get(&keys::last_deleted_volume(name))?)
             }
+            Query::Enrollment(query) => Reply::Enrollment(self.answer_enrollment_query(query)?),
             Query::ListRevocations => Reply::Revocations(self.list_values(keys::revocations())?),
         })
     }

@@ -58,6 +58,7 @@ pub fn create_cluster(parameters: ClusterParameters) -> Result<NewCluster, Crede
         chain: vec![certificate.der().clone()],
         key: key.serialize_der(),
         authority_key: Some(authority_key.serialize_der()),
+        fleet_key: None,
     })?;
     let peer = admin.issue(Role::Peer, FLEET_NAME)?;
     Ok(NewCluster { admin, peer })
@@ -126,14 +127,12 @@ impl Credential {
         let parts = self.parts();
         let fleet_certificate = parts.chain[0].clone();
         // The fleet certificate's expiry bounds the chain, so this one needs none.
-        let mut description = describe_certificate("");
-        description.subject_alt_names =
-            CertificateParams::new([get_role_dns_name(Role::Peer).to_owned()])?.subject_alt_names;
         let certificate =
-            description.signed_by(key, &load_issuer(&fleet_certificate, &parts.key)?)?;
+            describe_peer("")?.signed_by(key, &load_issuer(&fleet_certificate, &parts.key)?)?;
         let peer = Self::from_parts(CredentialParts {
             chain: vec![certificate.der().clone(), fleet_certificate],
             key: key.serialize_der(),
+            fleet_key: Some(parts.key.clone()),
             ..parts.clone()
         })?;
         Ok(peer.with_source_path(self.source_path()))
@@ -149,6 +148,22 @@ fn describe_certificate(common_name: &str) -> CertificateParams {
     description
 }
 
+pub(crate) fn describe_peer(common_name: &str) -> Result<CertificateParams, CredentialError> {
+    let mut description = describe_certificate(common_name);
+    description.subject_alt_names =
+        CertificateParams::new([get_role_dns_name(Role::Peer).to_owned()])?.subject_alt_names;
+    Ok(description)
+}
+
+/// Makes the certificate expire `validity` from now.
+pub(crate) fn limit_validity(description: &mut CertificateParams, validity: Duration) {
+    if let Some(expiry) = SystemTime::now().checked_add(validity)
+        && expiry < SystemTime::from(description.not_after)
+    {
+        description.not_after = expiry.into();
+    }
+}
+
 fn describe_credential(
     role: Role,
     name: &str,
@@ -156,11 +171,7 @@ fn describe_credential(
 ) -> Result<CertificateParams, CredentialError> {
     validate_credential_name(name)?;
     let mut description = describe_certificate(name);
-    if let Some(expiry) = SystemTime::now().checked_add(validity)
-        && expiry < SystemTime::from(description.not_after)
-    {
-        description.not_after = expiry.into();
-    }
+    limit_validity(&mut description, validity);
     let dns_name = get_role_dns_name(role).to_owned();
     if role == Role::Peer {
         description.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
@@ -179,14 +190,14 @@ fn load_key(key_der: &[u8]) -> Result<KeyPair, rcgen::Error> {
     KeyPair::from_pkcs8_der_and_sign_algo(&PrivatePkcs8KeyDer::from(key_der), &PKCS_ED25519)
 }
 
-fn load_issuer(
+pub(crate) fn load_issuer(
     certificate: &CertificateDer<'_>,
     key_der: &[u8],
 ) -> Result<Issuer<'static, KeyPair>, rcgen::Error> {
     Issuer::from_ca_cert_der(certificate, load_key(key_der)?)
 }
 
-fn load_or_create_identity(data_directory: &Path) -> Result<KeyPair, CredentialError> {
+pub(crate) fn load_or_create_identity(data_directory: &Path) -> Result<KeyPair, CredentialError> {
     use std::os::unix::fs::DirBuilderExt;
 
     let path = data_directory.join(IDENTITY_FILE_NAME);

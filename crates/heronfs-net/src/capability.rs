@@ -18,6 +18,7 @@ use lru::LruCache;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::expiry::CapabilityExpiry;
+use crate::chain_claims::ChainClaims;
 use crate::network::Network;
 use crate::signature::SignatureError;
 
@@ -31,6 +32,7 @@ const VERIFICATION_LIFETIME: Duration = Duration::from_secs(60);
 #[derive(Debug)]
 struct VerifiedCapability {
     issuer: Identity,
+    fleet_name: Option<String>,
     claims: Claims,
     verified_at: BootTime,
     encoded_bytes: usize,
@@ -225,14 +227,22 @@ impl Network {
         let cached = cache.lock().entries.get(&hash).cloned();
         if let Some(cached) = cached
             && now - cached.verified_at < VERIFICATION_LIFETIME
-            && !self.is_revoked(&cached.issuer.name)
+            && (self.trust_store().revocations)
+                .check_names(&cached.issuer.name, cached.fleet_name.as_deref())
+                .is_ok()
         {
             return Ok(cached);
         }
-        let (issuer, claims) = self.verify(SIGNATURE_CONTEXT, &capability.0)?;
+        let (ChainClaims { identity: issuer, fleet_name, .. }, claims) =
+            self.verify_statement(SIGNATURE_CONTEXT, &capability.0)?;
         let encoded_bytes = capability.0.len();
-        let verified =
-            Arc::new(VerifiedCapability { issuer, claims, verified_at: now, encoded_bytes });
+        let verified = Arc::new(VerifiedCapability {
+            issuer,
+            fleet_name,
+            claims,
+            verified_at: now,
+            encoded_bytes,
+        });
         cache.lock().insert_capability(hash, verified.clone());
         Ok(verified)
     }

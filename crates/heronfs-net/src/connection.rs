@@ -20,10 +20,10 @@ use tokio::net::TcpStream;
 use tokio::sync::OwnedSemaphorePermit;
 
 pub use self::frame::{FrameError, MAX_FRAME_BYTES};
+use crate::chain_claims::ChainClaims;
 use crate::credential_check::CredentialCheck;
 use crate::revocation::RevocationList;
 use crate::tls::{Handshake, TlsStream};
-use crate::trust::parse_identity_and_expiry;
 
 /// The protocol of a connection, chosen by ALPN together with the protocol version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -137,10 +137,10 @@ impl Connection {
             .ok_or_else(|| io::Error::other(rustls::Error::NoApplicationProtocol))?;
         let (leaf, intermediates) = (remote_chain.split_first())
             .ok_or_else(|| io::Error::other(rustls::Error::NoCertificatesPresented))?;
-        let (remote_identity, expires_at) = parse_identity_and_expiry(leaf, intermediates)
+        let claims = ChainClaims::parse(leaf, intermediates)
             .map_err(|error| io::Error::other(rustls::Error::from(error)))?;
-        let credential_check =
-            CredentialCheck::new(revocations, remote_identity.name.clone(), expires_at);
+        let remote_identity = claims.identity.clone();
+        let credential_check = CredentialCheck::new(revocations, claims);
         let shared = Arc::new(Mutex::new(SharedStream {
             stream,
             credential_check,

@@ -9,6 +9,7 @@ use std::time::{Duration, SystemTime};
 
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use heronfs_proto::codec::{decode_record, encode_record};
+use heronfs_proto::enrollment::MachineClaims;
 use heronfs_proto::{ClusterParameters, Identity, PeerId, Role};
 use pem::{EncodeConfig, LineEnding, Pem};
 use rustls::pki_types::CertificateDer;
@@ -16,7 +17,9 @@ use tempfile::{NamedTempFile, PersistError};
 use webpki::EndEntityCert;
 
 use crate::authority::MAX_CREDENTIAL_NAME_BYTES;
-use crate::certificate::{CertificateFields, parse_role};
+use crate::certificate::CertificateFields;
+use crate::chain_claims::ChainClaims;
+use crate::enrollment::ClusterFingerprint;
 
 /// Commands warn about a credential that expires within this period.
 pub const EXPIRY_WARNING_PERIOD: Duration = Duration::from_secs(90 * SECONDS_PER_DAY);
@@ -48,7 +51,9 @@ pub enum CredentialError {
     InvalidName(String),
     #[error("this credential has no CA key; use the admin.pem that `heronfs init` wrote")]
     NoAuthorityKey,
-    #[error("a peer requires a fleet credential such as peer.pem, but the role is {0:?}")]
+    #[error(
+        "a peer requires `heronfs enroll` or a fleet credential such as peer.pem, but the role is {0:?}"
+    )]
     NotFleet(Role),
     #[error("the credential cannot replace the current one: {0}")]
     UnfitReplacement(String),
@@ -67,6 +72,8 @@ pub(crate) struct CredentialParts {
     pub chain: Vec<CertificateDer<'static>>,
     pub key: Vec<u8>,
     pub authority_key: Option<Vec<u8>>,
+    /// The key of the fleet credential that a peer's was derived from. It is never saved.
+    pub fleet_key: Option<Vec<u8>>,
 }
 
 /// A private key, its certificate, the cluster's CA certificate and the cluster parameters.
@@ -79,8 +86,7 @@ pub struct Credential {
 struct ParsedCredential {
     parts: CredentialParts,
     key_pair: Ed25519KeyPair,
-    identity: Identity,
-    expires_at: SystemTime,
+    claims: ChainClaims,
     is_fleet: bool,
 }
 
@@ -112,14 +118,18 @@ impl Credential {
             self.format_expiry_date(),
         );
         text += &encode_pem_block(PRIVATE_KEY_LABEL, &parts.key);
-        for certificate in parts.chain.iter().chain([&parts.authority_certificate]) {
-            text += &encode_pem_block(CERTIFICATE_LABEL, certificate);
-        }
-        text += &encode_pem_block(PARAMETERS_LABEL, &encode_record(&parts.parameters));
+        text += &self.encode_public_blocks();
         if let Some(authority_key) = &parts.authority_key {
             text += &encode_pem_block(AUTHORITY_KEY_LABEL, authority_key);
         }
         text
+    }
+
+    pub(crate) fn encode_public_blocks(&self) -> String {
+        let parts = self.parts();
+        let certificates = parts.chain.iter().chain([&parts.authority_certificate]);
+        String::from_iter(certificates.map(|it| encode_pem_block(CERTIFICATE_LABEL, it)))
+            + &encode_pem_block(PARAMETERS_LABEL, &encode_record(&parts.parameters))
     }
 
     /// Returns the parameters that `init` fixed.
@@ -129,22 +139,42 @@ impl Credential {
 
     /// Returns the key ID, the role and the name.
     pub fn identity(&self) -> &Identity {
-        &self.parsed.identity
+        &self.parsed.claims.identity
     }
 
     /// Returns the role.
     pub fn role(&self) -> Role {
-        self.parsed.identity.role
+        self.parsed.claims.identity.role
     }
 
     /// Returns the name that grants and revocations refer to.
     pub fn name(&self) -> &str {
-        &self.parsed.identity.name
+        &self.parsed.claims.identity.name
     }
 
     /// Returns a short hash of the CA certificate, which identifies the cluster.
     pub fn cluster_id(&self) -> String {
-        blake3::hash(&self.parts().authority_certificate).to_hex()[..16].to_owned()
+        self.get_fingerprint().format_cluster_id()
+    }
+
+    pub(crate) fn get_fingerprint(&self) -> ClusterFingerprint {
+        ClusterFingerprint::from_certificate(&self.parts().authority_certificate)
+    }
+
+    /// Returns the name of the fleet credential that this is, or that has signed this one.
+    pub fn fleet_name(&self) -> Option<&str> {
+        self.parsed.claims.fleet_name.as_deref()
+    }
+
+    /// Returns when that fleet credential expires, and for other roles when this credential does.
+    pub fn get_fleet_expiry(&self) -> SystemTime {
+        let fields = self.parts().chain.last().and_then(CertificateFields::parse);
+        fields.map_or(self.expires_at(), |fields| fields.expires_at)
+    }
+
+    /// Returns the content of the certificate if it is that of an enrolled machine.
+    pub fn machine_claims(&self) -> Option<&MachineClaims> {
+        self.parsed.claims.machine.as_ref()
     }
 
     /// Returns whether the credential holds the CA key, and so can issue others.
@@ -154,7 +184,7 @@ impl Credential {
 
     /// Returns the time after which other hosts reject the credential.
     pub fn expires_at(&self) -> SystemTime {
-        self.parsed.expires_at
+        self.parsed.claims.expires_at
     }
 
     /// Returns the expiry as `YYYY-MM-DD`, in UTC.
@@ -162,17 +192,25 @@ impl Credential {
         time::OffsetDateTime::from(self.expires_at()).date().to_string()
     }
 
-    /// Returns a warning if the credential expires within [`EXPIRY_WARNING_PERIOD`] of `now`.
+    /// Returns a warning if the credential expires within [`EXPIRY_WARNING_PERIOD`] of `now`. That
+    /// of a machine renews itself, so it has a warning once half of its lifetime has passed.
     pub fn get_expiry_warning(&self, now: SystemTime) -> Option<String> {
         let (name, date) = (self.name(), self.format_expiry_date());
+        let (period, remedy) = match self.machine_claims() {
+            Some(claims) => (
+                claims.terms.certificate_lifetime / 2,
+                "to renew it, a seed needs a valid peer.pem and must reach the root index",
+            ),
+            None => (EXPIRY_WARNING_PERIOD, "replace it with `heronfs credential create`"),
+        };
         let state = match self.expires_at().duration_since(now) {
-            Ok(remaining) if remaining > EXPIRY_WARNING_PERIOD => return None,
+            Ok(remaining) if remaining > period => return None,
             Ok(remaining) => {
                 format!("expires on {date}, in {} days", remaining.as_secs() / SECONDS_PER_DAY)
             }
             Err(_) => format!("expired on {date}"),
         };
-        Some(format!("credential {name:?} {state}; replace it with `heronfs credential create`"))
+        Some(format!("credential {name:?} {state}; {remedy}"))
     }
 
     /// Returns the file that this credential, or the fleet credential of a peer, was loaded from.
@@ -193,11 +231,11 @@ impl Credential {
     }
 
     /// Returns whether the key certifies peer keys and cannot itself authenticate a connection.
-    pub(crate) fn is_fleet(&self) -> bool {
+    pub fn is_fleet(&self) -> bool {
         self.parsed.is_fleet
     }
 
-    fn from_blocks(blocks: &[Pem]) -> Result<Self, CredentialError> {
+    pub(crate) fn from_blocks(blocks: &[Pem]) -> Result<Self, CredentialError> {
         let list_contents = |label: &'static str| {
             blocks.iter().filter(move |block| block.tag() == label).map(|b| b.contents().to_vec())
         };
@@ -211,6 +249,7 @@ impl Credential {
             })?,
             authority_certificate: chain.pop().ok_or_else(|| missing(CERTIFICATE_LABEL))?,
             authority_key: list_contents(AUTHORITY_KEY_LABEL).next(),
+            fleet_key: None,
             chain,
         })
     }
@@ -218,29 +257,27 @@ impl Credential {
     pub(crate) fn from_parts(parts: CredentialParts) -> Result<Self, CredentialError> {
         let malformed = |reason: &str| CredentialError::Malformed(reason.to_owned());
         let invalid_certificate = || malformed("a certificate is missing or malformed");
-        let parse_fields = |certificate: Option<&CertificateDer<'_>>| {
-            certificate.and_then(CertificateFields::parse).ok_or_else(invalid_certificate)
-        };
-        let own_fields = parse_fields(parts.chain.first())?;
-        let named_fields = parse_fields(parts.chain.last())?;
+        let (leaf, intermediates) = parts.chain.split_first().ok_or_else(invalid_certificate)?;
+        let fields = CertificateFields::parse(leaf).ok_or_else(invalid_certificate)?;
         let key_pair = Ed25519KeyPair::from_pkcs8(&parts.key)
             .map_err(|_| malformed("the private key is not an Ed25519 key"))?;
-        if key_pair.public_key().as_ref() != own_fields.public_key {
+        if key_pair.public_key().as_ref() != fields.public_key {
             return Err(malformed("the private key does not match the certificate"));
         }
-        let leaf = EndEntityCert::try_from(&parts.chain[0]).map_err(|_| invalid_certificate())?;
-        let role = match own_fields.is_authority {
-            true => Role::Peer,
-            false => parse_role(leaf.valid_dns_names()).ok_or_else(invalid_certificate)?,
+        let is_fleet = fields.is_authority;
+        let claims = if is_fleet {
+            let leaf = EndEntityCert::try_from(leaf).map_err(|_| invalid_certificate())?;
+            let key_id = PeerId::from_public_key(&leaf.subject_public_key_info());
+            ChainClaims {
+                identity: Identity { key_id, role: Role::Peer, name: fields.common_name.clone() },
+                expires_at: fields.expires_at,
+                fleet_name: Some(fields.common_name),
+                machine: None,
+            }
+        } else {
+            ChainClaims::parse(leaf, intermediates).map_err(|_| invalid_certificate())?
         };
-        let key_id = PeerId::from_public_key(&leaf.subject_public_key_info());
-        let parsed = Arc::new(ParsedCredential {
-            identity: Identity { key_id, role, name: named_fields.common_name },
-            expires_at: named_fields.expires_at,
-            is_fleet: own_fields.is_authority,
-            key_pair,
-            parts,
-        });
+        let parsed = Arc::new(ParsedCredential { parts, key_pair, claims, is_fleet });
         Ok(Self { parsed, source_path: None })
     }
 }

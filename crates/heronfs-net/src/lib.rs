@@ -8,14 +8,17 @@ mod authority;
 mod call_driver;
 mod capability;
 mod certificate;
+mod chain_claims;
 mod connection;
 mod credential;
 mod credential_check;
 mod descriptors;
 mod echo;
+mod enrollment;
 mod host_socket;
 mod key_exchange;
 mod listener;
+mod machine_certificate;
 mod network;
 mod own_credential;
 mod pool;
@@ -40,10 +43,15 @@ pub use connection::{
 pub use credential::{Credential, CredentialError, EXPIRY_WARNING_PERIOD, write_private_file};
 pub use credential_check::CredentialCheck;
 pub use descriptors::prepare_descriptor_table;
+pub use enrollment::{
+    Applicant, EnrollmentError, InvalidToken, IssuedCredential, MachineRegistry, RegistryError,
+    Token,
+};
 pub use host_socket::{HostConnection, HostDial, HostListener, HostService, get_host_id};
 pub use listener::{
     Listener, MAX_CLIENT_CONNECTIONS, MAX_PEER_CONNECTIONS, MAX_PENDING_HANDSHAKES,
 };
+pub use machine_certificate::MACHINE_CERTIFICATE_FILE_NAME;
 pub use network::{CONNECT_TIMEOUT, ConnectError, HANDSHAKE_TIMEOUT, Network};
 pub use pool::{
     CallWindows, ControlEvent, ControlPool, MAX_CALLS_PER_CONNECTION, MAX_CONTROL_MESSAGE_BYTES,

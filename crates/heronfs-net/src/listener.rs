@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use heronfs_proto::Role;
@@ -18,6 +18,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::connection::{Connection, ConnectionKind};
 use crate::echo::exchange_padding;
+use crate::enrollment::{Issuer, MachineRegistry, build_enrollment_alpn};
 use crate::network::{HANDSHAKE_TIMEOUT, Network, create_socket};
 use crate::tls::QUEUED_NOTICE;
 
@@ -56,11 +57,13 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 pub struct Listener {
     local_address: SocketAddr,
     connections: mpsc::Receiver<Connection>,
+    acceptor: Weak<Acceptor>,
     _accept_task: AbortOnDropHandle<()>,
 }
 
 struct Acceptor {
     network: Network,
+    issuer: OnceLock<Issuer>,
     connections: mpsc::Sender<Connection>,
     handshake_starts: Semaphore,
     relay_handshake_starts: Semaphore,
@@ -86,6 +89,7 @@ impl Listener {
         let (sender, connections) = mpsc::channel(ACCEPTED_QUEUE_LENGTH);
         let acceptor = Arc::new(Acceptor {
             network,
+            issuer: OnceLock::new(),
             connections: sender,
             handshake_starts: Semaphore::new(HANDSHAKES_PER_ROUND),
             relay_handshake_starts: Semaphore::new(HANDSHAKES_PER_ROUND),
@@ -94,8 +98,19 @@ impl Listener {
             peer_permits: Arc::new(Semaphore::new(MAX_PEER_CONNECTIONS)),
             has_reported_limit: AtomicBool::new(false),
         });
+        let weak_acceptor = Arc::downgrade(&acceptor);
         let accept_task = AbortOnDropHandle::new(tokio::spawn(acceptor.accept_sockets(listener)));
-        Ok(Self { local_address, connections, _accept_task: accept_task })
+        Ok(Self { local_address, connections, acceptor: weak_acceptor, _accept_task: accept_task })
+    }
+
+    /// Issues certificates to the machines in `registry` from now on, if this peer has a fleet
+    /// credential. Only the first call has an effect.
+    pub fn issue_certificates(&self, registry: impl MachineRegistry + 'static) {
+        if let Some(Acceptor { network, issuer, .. }) = self.acceptor.upgrade().as_deref()
+            && network.credential().can_certify_machines()
+        {
+            issuer.get_or_init(|| Issuer::new(network.clone(), Box::new(registry)));
+        }
     }
 
     /// Returns the bound address, with the port that the kernel chose for port 0.
@@ -166,20 +181,24 @@ impl Acceptor {
         }
     }
 
-    /// Waits for the `ClientHello` and then for this socket's turn, before any cryptography.
+    /// Waits for the `ClientHello` and then for this socket's turn, before any cryptography. Returns
+    /// the issuer if the connection is for it.
     async fn admit_handshake(
         &self,
         socket: &TcpStream,
         waiting_since: &Mutex<Option<Instant>>,
-    ) -> io::Result<()> {
+    ) -> io::Result<Option<&Issuer>> {
         let mut hello = [0; CLIENT_HELLO_PEEK_BYTES];
         let length = timeout(HANDSHAKE_TIMEOUT, socket.peek(&mut hello)).await??;
-        // The ALPN name is not authenticated, and decides only the order.
+        // The ALPN name is not authenticated, and decides only the order and the configuration.
         let contains = |name: &[u8]| hello[..length].windows(name.len()).any(|bytes| bytes == name);
         if contains(CONTROL_PROTOCOL_SUFFIX) {
-            return Ok(());
+            return Ok(None);
         }
         *waiting_since.lock() = None;
+        if let Some(issuer) = self.issuer.get().filter(|_| contains(&build_enrollment_alpn())) {
+            return Ok(Some(issuer));
+        }
         let is_relay = contains(RELAY_MARKER);
         let starts = if is_relay { &self.relay_handshake_starts } else { &self.handshake_starts };
         let _permit = starts.acquire().await;
@@ -187,7 +206,7 @@ impl Acceptor {
         *waiting_since.lock() = Some(Instant::now());
         match socket.ready(Interest::READABLE).await?.is_read_closed() {
             true => Err(io::ErrorKind::UnexpectedEof.into()),
-            false => Ok(()),
+            false => Ok(None),
         }
     }
 
@@ -197,8 +216,10 @@ impl Acceptor {
         address: SocketAddr,
         waiting_since: &Mutex<Option<Instant>>,
     ) -> io::Result<()> {
-        self.admit_handshake(&socket, waiting_since).await?;
         let address = SocketAddr::new(address.ip().to_canonical(), address.port());
+        if let Some(issuer) = self.admit_handshake(&socket, waiting_since).await? {
+            return Box::pin(issuer.serve_socket(socket, address.ip())).await;
+        }
         // Boxed, so that a socket which waits for its turn does not hold the TLS state.
         let mut connection = Box::pin(self.network.accept_socket(socket, address)).await?;
         if connection.kind() == ConnectionKind::Echo {

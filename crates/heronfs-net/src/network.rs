@@ -11,7 +11,7 @@ use heronfs_proto::{ClusterParameters, FeatureLevel, Identity, PeerId, Revocatio
 use parking_lot::RwLock;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpSocket, TcpStream};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
 use crate::connection::{Connection, ConnectionKind};
@@ -92,6 +92,8 @@ struct NetworkState {
     feature_level: watch::Sender<FeatureLevel>,
     /// It is notified whenever the revocation list grows.
     revocations_grew: watch::Sender<()>,
+    /// It is notified when a peer refuses the certificate of this machine.
+    renewal_request: Notify,
 }
 
 impl Network {
@@ -114,6 +116,7 @@ impl Network {
             trust_store,
             feature_level: watch::Sender::new(FeatureLevel::MIN),
             revocations_grew: watch::Sender::new(()),
+            renewal_request: Notify::new(),
         })))
     }
 
@@ -143,7 +146,12 @@ impl Network {
         self.0.revocations_grew.subscribe()
     }
 
-    /// Returns whether this process knows that the credential `name` is revoked.
+    /// Returns the machines that this process knows to be revoked.
+    pub fn get_revoked_machines(&self) -> heronfs_proto::MachineSet {
+        self.0.trust_store.revocations.get_machines()
+    }
+
+    /// Returns whether this process knows that the credential or the machine `name` is revoked.
     pub fn is_revoked(&self, name: &str) -> bool {
         self.0.trust_store.revocations.contains(name)
     }
@@ -251,6 +259,10 @@ impl Network {
 
     pub(crate) fn feature_level(&self) -> &watch::Sender<FeatureLevel> {
         &self.0.feature_level
+    }
+
+    pub(crate) fn renewal_request(&self) -> &Notify {
+        &self.0.renewal_request
     }
 
     pub(crate) fn own_credential(&self) -> &RwLock<OwnCredential> {

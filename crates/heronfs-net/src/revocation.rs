@@ -1,11 +1,12 @@
-//! The credentials and the grants that this process refuses.
+//! The credentials, the machines and the grants that this process refuses.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use heronfs_proto::{Access, GrantRemoval, Revocations, VolumeId};
+use heronfs_proto::{Access, GrantRemoval, MachineName, MachineSet, Revocations, VolumeId};
 use parking_lot::RwLock;
+use rustls::CertificateError;
 use rustls::pki_types::UnixTime;
 
 /// An older grant removal applies to [`ALL_USERS`], so that one record for each volume replaces all
@@ -42,12 +43,13 @@ fn merge_grant_removals(
 /// The latest removal for each volume and remaining access.
 type UserGrantRemovals = BTreeMap<(VolumeId, Access), GrantRemoval>;
 
-/// Names are only added and sequence numbers only raised, so lists merge in any order.
+/// Names and machines are only added and sequence numbers only raised, so lists merge in any order.
 #[derive(Debug, Default)]
 pub(crate) struct RevocationList {
     names: RwLock<BTreeSet<String>>,
-    /// The length of `names`, which connections poll without taking the lock.
-    name_count: AtomicUsize,
+    machines: RwLock<MachineSet>,
+    /// It rises after `names` or `machines` has grown. Connections poll it without taking a lock.
+    generation: AtomicUsize,
     grant_removals: RwLock<BTreeMap<String, UserGrantRemovals>>,
 }
 
@@ -55,22 +57,49 @@ impl RevocationList {
     /// Merges `additions` into the list. Returns whether any was new.
     pub fn extend(&self, additions: Revocations) -> bool {
         let mut names = self.names.write();
+        let name_count = names.len();
         names.extend(additions.names);
-        let has_grown = self.name_count.swap(names.len(), Ordering::Release) != names.len();
+        let has_grown =
+            self.machines.write().merge(&additions.machines) | (names.len() > name_count);
+        self.generation.fetch_add(has_grown.into(), Ordering::Release);
         merge_grant_removals(&mut self.grant_removals.write(), additions.grant_removals) | has_grown
     }
 
-    /// Returns the number of revoked names, without taking a lock.
-    pub fn count_names(&self) -> usize {
-        self.name_count.load(Ordering::Acquire)
+    /// Returns 0 while no name and no machine is revoked, and then a number that rises with each change.
+    pub fn get_generation(&self) -> usize {
+        self.generation.load(Ordering::Acquire)
     }
 
     pub fn list_names(&self) -> Vec<String> {
         self.names.read().iter().cloned().collect()
     }
 
+    pub fn get_machines(&self) -> MachineSet {
+        self.machines.read().clone()
+    }
+
+    /// `name` is that of a credential or of a machine.
     pub fn contains(&self, name: &str) -> bool {
-        self.names.read().contains(name)
+        match MachineName::parse(name) {
+            Some(machine) => self.machines.read().contains(machine.serial),
+            None => self.names.read().contains(name),
+        }
+    }
+
+    /// Checks the names in a chain. A machine whose fleet credential is revoked only needs to renew
+    /// its certificate, so that counts as expired.
+    pub fn check_names(
+        &self,
+        name: &str,
+        fleet_name: Option<&str>,
+    ) -> Result<(), CertificateError> {
+        if self.contains(name) {
+            Err(CertificateError::Revoked)
+        } else if fleet_name.is_some_and(|name| self.contains(name)) {
+            Err(CertificateError::Expired)
+        } else {
+            Ok(())
+        }
     }
 
     /// Returns whether `user` lost `access` to the volume after the index state `sequence`.
@@ -90,12 +119,13 @@ impl RevocationList {
 
     /// Merges the old grant removals, and returns the list, sorted.
     pub fn list_entries(&self) -> Revocations {
-        let names = self.list_names();
+        let (names, machines) = (self.list_names(), self.get_machines());
         let mut users = self.grant_removals.write();
         let removals = std::mem::take(&mut *users).into_values().flat_map(BTreeMap::into_values);
         merge_grant_removals(&mut users, removals);
         Revocations {
             names,
+            machines,
             grant_removals: users.values().flat_map(BTreeMap::values).cloned().collect(),
         }
     }

@@ -32,12 +32,18 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const STORE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const NAMES_FILE_NAME: &str = "revocations";
 const GRANT_REMOVALS_FILE_NAME: &str = "grant-removals";
+const MACHINES_FILE_NAME: &str = "revoked-machines";
 const MIN_SEQUENCES_FILE_NAME: &str = "capability-expiry";
 /// The expiry of capabilities is stored this often, if it has changed.
 const MIN_SEQUENCES_STORE_INTERVAL: Duration = Duration::from_secs(300);
 
-fn compute_digest(revocations: &Revocations) -> [u8; 32] {
-    blake3::hash(&encode(revocations)).into()
+/// While no machine is revoked, this equals the digest of release 0.2.0.
+fn compute_digest(Revocations { names, grant_removals, machines }: &Revocations) -> [u8; 32] {
+    let mut bytes = encode(&(names, grant_removals));
+    if !machines.is_empty() {
+        bytes.extend(encode(machines));
+    }
+    blake3::hash(&bytes).into()
 }
 
 impl ControlPool {
@@ -69,8 +75,9 @@ impl RevocationExchange {
         pool.network().add_revocations(Revocations {
             names: load_list(&data_directory.join(NAMES_FILE_NAME)),
             grant_removals: load_list(&data_directory.join(GRANT_REMOVALS_FILE_NAME)),
+            machines: load_list(&data_directory.join(MACHINES_FILE_NAME)),
         });
-        let min_sequences = load_list(&data_directory.join(MIN_SEQUENCES_FILE_NAME));
+        let min_sequences: Vec<_> = load_list(&data_directory.join(MIN_SEQUENCES_FILE_NAME));
         let expiry = &pool.network().trust_store().capability_expiry;
         expiry.write().restore_min_sequences(BootTime::now(), &min_sequences);
         let stored_list = Arc::new(Mutex::new(pool.network().list_revocations()));
@@ -182,7 +189,7 @@ impl RevocationExchange {
                 tracing::warn!(%error, "cannot store revocations");
             }
             is_stored = result.is_ok();
-            if known.names.contains(&network.identity().name) {
+            if known.contains(&network.identity().name) {
                 pushes.join_all().await;
                 return;
             }
@@ -203,6 +210,9 @@ impl RevocationExchange {
         if list.grant_removals != stored_list.grant_removals {
             self.store_record(GRANT_REMOVALS_FILE_NAME, encode_record(&list.grant_removals))
                 .await?;
+        }
+        if list.machines != stored_list.machines {
+            self.store_record(MACHINES_FILE_NAME, encode_record(&list.machines)).await?;
         }
         *stored_list = list;
         Ok(())
@@ -231,13 +241,13 @@ impl RevocationExchange {
     }
 }
 
-fn load_list<T: DeserializeOwned>(path: &Path) -> Vec<T> {
+fn load_list<T: DeserializeOwned + Default>(path: &Path) -> T {
     let result = fs::read(path).and_then(|record| decode_record(&record).map_err(io::Error::other));
     result.unwrap_or_else(|error| {
         if error.kind() != io::ErrorKind::NotFound {
             tracing::warn!(path = %path.display(), %error, "cannot load revocations");
         }
-        Vec::new()
+        T::default()
     })
 }
 
@@ -249,6 +259,7 @@ fn subtract_revocations(list: &Revocations, known: &Revocations) -> Revocations 
     Revocations {
         names: subtract_items(&list.names, &known.names),
         grant_removals: subtract_items(&list.grant_removals, &known.grant_removals),
+        machines: list.machines.subtract(&known.machines),
     }
 }
 

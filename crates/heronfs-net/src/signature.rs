@@ -9,9 +9,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use webpki::EndEntityCert;
 
+use crate::chain_claims::ChainClaims;
 use crate::credential_check::CredentialCheck;
 use crate::network::Network;
-use crate::trust::parse_identity_and_expiry;
 
 /// A signed statement is not valid in this cluster.
 #[derive(Debug, thiserror::Error)]
@@ -65,6 +65,14 @@ impl Network {
         context: &str,
         signed_bytes: &[u8],
     ) -> Result<(Identity, T), SignatureError> {
+        self.verify_statement(context, signed_bytes).map(|(signer, value)| (signer.identity, value))
+    }
+
+    pub(crate) fn verify_statement<T: DeserializeOwned>(
+        &self,
+        context: &str,
+        signed_bytes: &[u8],
+    ) -> Result<(ChainClaims, T), SignatureError> {
         let statement: SignedStatement = codec::decode(signed_bytes)?;
         let (leaf, intermediate) = statement.get_chain();
         let trust_store = self.trust_store();
@@ -88,9 +96,9 @@ impl Network {
     ) -> Result<CredentialCheck, SignatureError> {
         let statement: SignedStatement = codec::decode(signed_bytes)?;
         let (leaf, intermediate) = statement.get_chain();
-        let (signer, expires_at) = parse_identity_and_expiry(&leaf, intermediate.as_slice())
+        let signer = ChainClaims::parse(&leaf, intermediate.as_slice())
             .map_err(SignatureError::UntrustedSigner)?;
-        Ok(CredentialCheck::new(self.trust_store().revocations.clone(), signer.name, expires_at))
+        Ok(CredentialCheck::new(self.trust_store().revocations.clone(), signer))
     }
 }
 

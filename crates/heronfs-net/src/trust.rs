@@ -1,10 +1,11 @@
-//! Turns a certificate chain into a verified [`Identity`].
+//! Turns a certificate chain into verified [`ChainClaims`].
 
 use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use heronfs_proto::{Identity, PeerId, Role};
+use heronfs_proto::Role;
+use heronfs_proto::enrollment::MachineClaims;
 use parking_lot::{Mutex, RwLock};
 use rustls::CertificateError;
 use rustls::pki_types::{
@@ -15,7 +16,8 @@ use webpki::aws_lc_rs::ED25519;
 use webpki::{EndEntityCert, KeyUsage};
 
 use crate::capability::{CapabilityCache, CapabilityExpiry};
-use crate::certificate::{CertificateFields, parse_role};
+use crate::certificate::CertificateFields;
+use crate::chain_claims::ChainClaims;
 use crate::revocation::RevocationList;
 use crate::validity_extension::ValidityExtension;
 
@@ -56,9 +58,9 @@ impl TrustStore {
         leaf: &CertificateDer<'_>,
         intermediates: &[CertificateDer<'_>],
         now: UnixTime,
-    ) -> Result<Identity, CertificateError> {
-        let identity = parse_identity(leaf, intermediates)?;
-        if let (Role::Admin | Role::User, [extension]) = (identity.role, intermediates) {
+    ) -> Result<ChainClaims, CertificateError> {
+        let claims = ChainClaims::parse(leaf, intermediates)?;
+        if let (Role::Admin | Role::User, [extension]) = (claims.identity.role, intermediates) {
             let extension = ValidityExtension::decode(extension)?;
             self.verify_path(leaf, &[], UnixTime::since_unix_epoch(VALIDITY_START))?;
             self.verify_path(&extension.certificate(), &[], now)?;
@@ -66,10 +68,30 @@ impl TrustStore {
         } else {
             self.verify_path(leaf, intermediates, now)?;
         }
-        if self.revocations.contains(&identity.name) {
-            return Err(CertificateError::Revoked);
+        self.revocations.check_names(&claims.identity.name, claims.fleet_name.as_deref())?;
+        Ok(claims)
+    }
+
+    /// Returns the claims in a machine's chain whose fleet certificate is valid at `now`. The machine's
+    /// own certificate may have expired, and the caller checks whether the machine is revoked.
+    pub fn verify_machine_claims(
+        &self,
+        leaf: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        now: UnixTime,
+    ) -> Result<MachineClaims, CertificateError> {
+        let ChainClaims { machine: Some(machine), fleet_name: Some(fleet_name), .. } =
+            ChainClaims::parse(leaf, intermediates)?
+        else {
+            return Err(CertificateError::NotValidForName);
+        };
+        self.verify_path(leaf, intermediates, UnixTime::since_unix_epoch(VALIDITY_START))?;
+        let now = SystemTime::UNIX_EPOCH + Duration::from_secs(now.as_secs());
+        if CertificateFields::parse(&intermediates[0]).is_none_or(|fleet| fleet.expires_at < now) {
+            return Err(CertificateError::Expired);
         }
-        Ok(identity)
+        self.revocations.check_names(&fleet_name, None)?;
+        Ok(machine)
     }
 
     /// Verifies the signatures and the expiries of a chain.
@@ -99,44 +121,7 @@ impl TrustStore {
     }
 }
 
-/// Reads the identity that a chain claims, without verifying a signature. The name is taken from
-/// the certificate that the CA signed, because the holder of a fleet key chooses the other.
-pub(crate) fn parse_identity(
-    leaf: &CertificateDer<'_>,
-    intermediates: &[CertificateDer<'_>],
-) -> Result<Identity, CertificateError> {
-    Ok(parse_identity_and_expiry(leaf, intermediates)?.0)
-}
-
-/// Like [`parse_identity`], and also returns when the certificate that the CA signed expires.
-pub(crate) fn parse_identity_and_expiry(
-    leaf: &CertificateDer<'_>,
-    intermediates: &[CertificateDer<'_>],
-) -> Result<(Identity, SystemTime), CertificateError> {
-    let certificate = EndEntityCert::try_from(leaf).map_err(convert_error)?;
-    let role =
-        parse_role(certificate.valid_dns_names()).ok_or(CertificateError::NotValidForName)?;
-    let named_certificate = match (role, intermediates) {
-        (Role::Peer, [fleet_certificate]) => fleet_certificate,
-        (Role::Admin | Role::User, []) => leaf,
-        (Role::Admin | Role::User, [extension]) => {
-            let identity = parse_identity(leaf, &[])?;
-            let extension = ValidityExtension::decode(extension)?;
-            let (signer, expires_at) = parse_identity_and_expiry(&extension.certificate(), &[])?;
-            if (signer.role, &signer.name) != (identity.role, &identity.name) {
-                return Err(CertificateError::NotValidForName);
-            }
-            return Ok((identity, expires_at));
-        }
-        _ => return Err(CertificateError::NotValidForName),
-    };
-    let fields =
-        CertificateFields::parse(named_certificate).ok_or(CertificateError::BadEncoding)?;
-    let key_id = PeerId::from_public_key(&certificate.subject_public_key_info());
-    Ok((Identity { key_id, role, name: fields.common_name }, fields.expires_at))
-}
-
-fn convert_error(error: webpki::Error) -> CertificateError {
+pub(crate) fn convert_error(error: webpki::Error) -> CertificateError {
     match error {
         webpki::Error::CertExpired { .. } => CertificateError::Expired,
         webpki::Error::UnknownIssuer => CertificateError::UnknownIssuer,
@@ -227,7 +212,7 @@ mod tests {
             let leaf = sign_certificate(&cluster.peer, dns_names, is_ca);
             trust_store.verify_chain(&leaf, fleet_chain, UnixTime::now())
         };
-        let identity = verify(&["peer.heronfs.internal"], IsCa::NoCa).unwrap();
+        let identity = verify(&["peer.heronfs.internal"], IsCa::NoCa).unwrap().identity;
         assert_eq!((identity.role, identity.name.as_str()), (Role::Peer, "peer"));
         for dns_names in [
             &[][..],
@@ -265,7 +250,9 @@ mod tests {
             UnixTime::since_unix_epoch(Duration::from_secs(UnixTime::now().as_secs()) + 5 * DAY);
         let verify = |leaf: &Credential, signer: &Credential, signed: &Credential| {
             let extension = ValidityExtension::sign(signer, &signed.parts().chain[0]);
-            trust_store.verify_chain(&leaf.parts().chain[0], &[extension], time)
+            trust_store
+                .verify_chain(&leaf.parts().chain[0], &[extension], time)
+                .map(|it| it.identity)
         };
         let [first, second] = [1, 9].map(|days| issue(&cluster, Role::User, "analyst", days));
         assert_eq!(verify(&first, &second, &first).as_ref(), Ok(first.identity()));

@@ -10,8 +10,8 @@ pub const MAX_ZONE_BYTES: usize = 64;
 /// The settings of one peer process.
 #[derive(Clone, Debug)]
 pub struct PeerConfig {
-    /// The peer credential.
-    pub credential_path: PathBuf,
+    /// The fleet credential. If it is absent or has another role, the peer must be enrolled.
+    pub credential_path: Option<PathBuf>,
     /// Holds the identity, the chunks and the index. It is created if it does not exist.
     pub data_directory: PathBuf,
     /// The address to bind. Port 0 selects a free port.
@@ -48,13 +48,13 @@ pub struct PeerConfig {
 impl PeerConfig {
     /// Returns the default settings, with no seeds.
     pub fn new(
-        credential_path: PathBuf,
+        credential_path: impl Into<Option<PathBuf>>,
         data_directory: PathBuf,
         listen_address: SocketAddr,
     ) -> Self {
         const HOUR: Duration = Duration::from_secs(3600);
         Self {
-            credential_path,
+            credential_path: credential_path.into(),
             data_directory,
             listen_address,
             advertised_address: None,

@@ -11,7 +11,7 @@ pub mod repair_rate;
 pub mod uptime;
 
 pub use config::{MAX_ZONE_BYTES, PeerConfig};
-pub use driver::{PeerError, run};
+pub use driver::{Enrollment, EnrollmentConfig, PeerError, enroll_machine, run};
 pub use peer_core::{
     CheckedCopies, CoreConfig, HostState, PeerCore, PeerFault, PeerInput, PeerOutput, RequestToken,
     StoredHistory,

@@ -78,7 +78,7 @@ pub struct PeerStatus {
     pub incarnation: Incarnation,
     /// Its release.
     pub version: String,
-    /// The name of its fleet credential.
+    /// The name of its fleet credential, or its [`crate::MachineName`].
     pub credential_name: String,
     /// The seconds since its process started.
     pub uptime_seconds: u64,
@@ -105,6 +105,9 @@ pub struct PeerStatus {
     pub groups: Vec<GroupSummary>,
     /// Conditions that need an administrator, such as a cloned data directory or a full disk.
     pub warnings: Vec<String>,
+    /// For an enrolled machine, the name of the fleet credential that has issued its certificate.
+    #[serde(default)]
+    pub issuer_name: Option<String>,
 }
 
 /// The progress of the latest requested scrub.

@@ -16,7 +16,7 @@ type RequestPredicate = fn(&IndexRequest) -> bool;
 
 /// The levels that have added variants to requests, each with a predicate for those requests.
 const INTRODUCED_REQUESTS: &[(FeatureLevel, RequestPredicate)] =
-    &[(FeatureLevel::LEVEL_2, has_level_2_mutation)];
+    &[(FeatureLevel::LEVEL_2, has_level_2_mutation), (FeatureLevel::LEVEL_3, has_level_3_mutation)];
 
 fn has_level_2_mutation(request: &IndexRequest) -> bool {
     let IndexRequest::Mutate { mutations, .. } = request else { return false };
@@ -27,6 +27,11 @@ fn has_level_2_mutation(request: &IndexRequest) -> bool {
                 | Mutation::SetMarker { .. }
         )
     })
+}
+
+fn has_level_3_mutation(request: &IndexRequest) -> bool {
+    let IndexRequest::Mutate { mutations, .. } = request else { return false };
+    mutations.iter().any(|mutation| matches!(mutation, Mutation::Enrollment(_)))
 }
 
 impl FeatureLevel {

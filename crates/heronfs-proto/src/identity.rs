@@ -1,10 +1,14 @@
 //! Authenticated identities, and the capabilities that the index grants to them.
 
+pub mod enrollment;
+mod machine;
+
 use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub use self::machine::{MAX_MACHINE_COUNT, MachineName, MachineSet};
 use crate::codec::{DecodeError, decode, encode};
 use crate::index::UnixTime;
 use crate::{BlobId, PeerId, VolumeId};
@@ -27,8 +31,16 @@ pub struct Identity {
     pub key_id: PeerId,
     /// The role.
     pub role: Role,
-    /// The credential's name, which grants and revocations refer to. A fleet shares one name.
+    /// The credential's name, which grants and revocations refer to. A fleet shares one name, and
+    /// that of an enrolled machine is a [`MachineName`].
     pub name: String,
+}
+
+impl Identity {
+    /// Returns whether this is a peer with a fleet credential, and not an enrolled machine.
+    pub fn has_fleet_credential(&self) -> bool {
+        self.role == Role::Peer && MachineName::parse(&self.name).is_none()
+    }
 }
 
 /// A signed statement that one key may read or write certain blobs. `heronfs-net` issues and
@@ -103,17 +115,30 @@ pub struct Revocations {
     pub names: Vec<String>,
     /// The recent reductions of grants.
     pub grant_removals: Vec<GrantRemoval>,
+    /// The revoked machines.
+    #[serde(default)]
+    pub machines: MachineSet,
 }
 
 impl Revocations {
-    /// Revokes the credentials called `names`, and no grant.
+    /// Revokes the credentials or the machines called `names`, and no grant.
     pub fn from_names(names: impl IntoIterator<Item = impl Into<String>>) -> Self {
-        Self { names: names.into_iter().map(Into::into).collect(), grant_removals: Vec::new() }
+        let (mut names, mut serials) = (Vec::from_iter(names.into_iter().map(Into::into)), vec![]);
+        names.retain(|name| MachineName::parse(name).map(|it| serials.push(it.serial)).is_none());
+        Self { names, grant_removals: Vec::new(), machines: serials.into_iter().collect() }
+    }
+
+    /// Returns whether the credential or the machine `name` is revoked.
+    pub fn contains(&self, name: &str) -> bool {
+        match MachineName::parse(name) {
+            Some(machine) => self.machines.contains(machine.serial),
+            None => self.names.iter().any(|revoked_name| revoked_name == name),
+        }
     }
 
     /// Returns whether nothing is revoked.
     pub fn is_empty(&self) -> bool {
-        self.names.is_empty() && self.grant_removals.is_empty()
+        self.names.is_empty() && self.grant_removals.is_empty() && self.machines.is_empty()
     }
 }
 

@@ -278,4 +278,6 @@ pub enum Reply {
     SegmentHashes(Vec<(BlobStatus, Vec<Hash>)>),
     /// Renames, by their time.
     Renames(Page<RenameRecord, VersionCursor>),
+    /// Tokens or machines.
+    Enrollment(crate::enrollment::EnrollmentReply),
 }

@@ -47,6 +47,9 @@ pub struct RunArguments {
     /// Read through the cache of a peer, and also pause, kill and corrupt that
     #[arg(long)]
     cache: bool,
+    /// Enroll the peers that are not seeds, with certificates of this lifetime
+    #[arg(long, value_parser = parse_duration)]
+    certificate_lifetime: Option<Duration>,
 }
 
 pub fn run_faults(arguments: RunArguments) -> Result<()> {
@@ -82,6 +85,7 @@ fn record_and_save(arguments: RunArguments) -> Result<History> {
         s3_client_count: arguments.s3_clients,
         has_partitions: arguments.partitions,
         has_cache: arguments.cache,
+        certificate_lifetime: arguments.certificate_lifetime,
         ..RunOptions::new(path::absolute(program)?, path::absolute(arguments.directory)?)
     };
     let history = record_history(&options)?;

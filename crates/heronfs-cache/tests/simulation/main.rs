@@ -111,7 +111,7 @@ impl Scenario {
             let (remaining_access, time) = (Access::None, SystemTime::now().into());
             let (volume_id, sequence) = (VOLUME_ID, self.sequence);
             let removal = GrantRemoval { user, volume_id, remaining_access, sequence, time };
-            Revocations { names: Vec::new(), grant_removals: vec![removal] }
+            Revocations { grant_removals: vec![removal], ..Revocations::default() }
         };
         self.cluster.network.add_revocations(revocations);
         self.start_read(read, true);

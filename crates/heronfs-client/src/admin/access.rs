@@ -5,10 +5,14 @@ use std::time::Duration;
 use futures::future::{join_all, ready};
 use futures::{StreamExt, TryStreamExt};
 use heronfs_net::validate_credential_name;
+use heronfs_proto::admin::PeerStatus;
 use heronfs_proto::control::{Request, Response};
+use heronfs_proto::enrollment::EnrollmentMutation;
 use heronfs_proto::index::{Mutation, Query, Reply, VolumeInfo, VolumeRecord};
 use heronfs_proto::path::Name;
-use heronfs_proto::{Access, BootTime, Contact, GrantRemoval, MIN_COPIES, Revocations, RingKey};
+use heronfs_proto::{
+    Access, BootTime, Contact, GrantRemoval, MIN_COPIES, MachineName, Revocations, RingKey,
+};
 use heronfs_routing::Group;
 
 use super::PEER_TIMEOUT;
@@ -66,8 +70,11 @@ impl Client {
             self.get_volume_info(volume).await?;
         let removal =
             GrantRemoval { user: user.to_owned(), volume_id, remaining_access, sequence, time };
-        self.push_revocations(Revocations { names: Vec::new(), grant_removals: vec![removal] })
-            .await
+        self.push_revocations(Revocations {
+            grant_removals: vec![removal],
+            ..Revocations::default()
+        })
+        .await
     }
 
     /// Limits the bytes that `volume` stores, counting one copy. `None` removes the limit.
@@ -75,14 +82,18 @@ impl Client {
         self.mutate(volume, Mutation::SetQuota(quota_bytes)).await.map(drop)
     }
 
-    /// Counts the live peers whose fleet credential is `name`. Revoking it would exclude them.
+    /// Counts the live peers whose fleet credential is `name`, or whose certificate that has issued.
+    /// Revoking it would exclude them.
     /// Fails if a live peer does not answer, unless a grant shows that `name` is a user's.
     pub async fn count_peers_with_credential(&self, name: &str) -> Result<usize> {
         let deadline = BootTime::now() + SILENT_PEER_WAIT;
         let mut crawl = self.crawl_ring().await?;
+        let uses_credential = |status: &&PeerStatus| {
+            status.credential_name == name || status.issuer_name.as_deref() == Some(name)
+        };
         let mut silent_peers = std::mem::take(&mut crawl.unreachable_peers);
         loop {
-            let count = crawl.peers.iter().filter(|status| status.credential_name == name).count();
+            let count = crawl.peers.iter().filter(uses_credential).count();
             let Some(peer) = silent_peers.first().filter(|_| count == 0) else { return Ok(count) };
             if self.has_any_grant(name).await {
                 return Ok(0);
@@ -100,7 +111,7 @@ impl Client {
     }
 
     /// Returns whether a volume that answers promptly grants `user` access.
-    async fn has_any_grant(&self, user: &str) -> bool {
+    pub async fn has_any_grant(&self, user: &str) -> bool {
         let client = &self.with_timeout(PEER_TIMEOUT);
         let has_grant = async |volume: Result<VolumeRecord>| {
             Result::<_>::Ok(client.get_volume_info(&volume?.name).await?.grants.contains_key(user))
@@ -109,13 +120,15 @@ impl Client {
         results.any(|result| ready(matches!(result, Ok(true)))).await
     }
 
-    /// Revokes every credential named `name`, for good.
+    /// Revokes every credential named `name`, for good. A [`MachineName`] revokes the machine with its
+    /// serial number; [`Self::find_machine`] gives that name.
     ///
     /// Peers are told first, so the revocation takes effect even if the root group is unavailable.
     /// It succeeds only once a majority of the voters of every volume refuses `name`.
     pub async fn revoke_credential(&self, name: &str) -> Result<()> {
         self.require_admin_role()?;
-        validate_name(name)?;
+        let machine = MachineName::parse(name);
+        validate_name(machine.map_or(name, |machine| machine.name))?;
         if name == self.network().identity().name {
             return Err(Error::InvalidArgument(format!(
                 "credential {name:?} cannot revoke itself; use another administrator credential"
@@ -123,9 +136,15 @@ impl Client {
         }
         self.push_revocations(Revocations::from_names([name])).await?;
         let record_revocation = async {
-            self.mutate(Group::Root, Mutation::Revoke { name: name.to_owned() }).await?;
+            if let Some(MachineName { serial, .. }) = machine {
+                self.mutate_enrollment(EnrollmentMutation::RevokeMachine { serial }).await?;
+            } else {
+                self.mutate(Group::Root, Mutation::Revoke { name: name.to_owned() }).await?;
+            }
             // The whole list restores any name that the peers have lost.
-            self.push_revocations(Revocations::from_names(self.list_revocations().await?)).await
+            let (names, machines) =
+                (self.list_revocations().await?, self.list_revoked_machines().await?);
+            self.push_revocations(Revocations { names, machines, ..Revocations::default() }).await
         };
         record_revocation.await.map_err(|error| {
             Error::OutcomeUnknown(format!(

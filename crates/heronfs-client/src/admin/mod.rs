@@ -3,6 +3,7 @@
 mod access;
 mod crawl;
 mod deletion;
+mod enrollment;
 mod founding;
 mod fsck;
 mod peers;

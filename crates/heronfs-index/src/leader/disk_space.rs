@@ -1,6 +1,7 @@
 //! Refuses the writes for which too few voters have disk space, so that the group stays readable.
 
 use heronfs_proto::consensus::AcceptedWrites;
+use heronfs_proto::enrollment::EnrollmentMutation;
 use heronfs_proto::index::{Condition, IndexRequest, Mutation, UploadRequest};
 
 use super::followers::{Followers, is_write_quorum};
@@ -41,6 +42,9 @@ fn get_required_level(request: &IndexRequest) -> AcceptedWrites {
         | Mutation::SetVolumeUsers { .. }
         | Mutation::CloseVolume(_)
         | Mutation::DeleteVolume { .. }
+        | Mutation::Enrollment(
+            EnrollmentMutation::CancelToken(_) | EnrollmentMutation::RevokeMachine { .. },
+        )
         | Mutation::Revoke { .. } => AcceptedWrites::None,
         Mutation::ReserveName { condition: Condition::Reserved(_), .. }
         | Mutation::ReleaseName { .. }

@@ -2,6 +2,7 @@
 
 mod access;
 mod blobs;
+mod enrollment;
 mod fixture;
 mod history;
 mod locks;

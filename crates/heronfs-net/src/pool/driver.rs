@@ -17,7 +17,7 @@ use super::link::{Link, Responder};
 use super::wire::{Frame, FrameReader, UnknownFrame, encode_levels_fragment};
 use super::{ControlEvent, PoolState};
 use crate::connection::Connection;
-use crate::tls::{describe_rejection, is_revocation_alert};
+use crate::tls::{describe_rejection, is_expiry_alert, is_revocation_alert};
 
 /// The kernel closes a connection whose data stays unacknowledged for this long. The next message
 /// then dials again, and does not wait for TCP's exponential backoff after a partition heals.
@@ -93,9 +93,8 @@ impl LinkDriver {
         };
         tracing::debug!(%remote_address, %error, "a control connection failed");
         // The handshake is complete, so only the verified remote peer can have sent the alert.
-        if remote.role == Role::Peer && is_revocation_alert(&error) {
-            let network = &self.pool.network;
-            network.add_revocations(Revocations::from_names([&network.identity().name]));
+        if remote.role == Role::Peer {
+            self.handle_alert(&error);
         }
         self.link.fail_calls(&classify_failure(remote_address, &error));
         if error.kind() == io::ErrorKind::QuotaExceeded {
@@ -109,6 +108,19 @@ impl LinkDriver {
         );
         if let Some(contact) = contact.filter(|_| was_registered && is_reset) {
             self.pool.report_hint(ControlEvent::Reset(contact));
+        }
+    }
+
+    /// A peer of release 0.2.0 knows a machine by its fleet's name, so a machine asks an issuer instead
+    /// of concluding from an alert that it is revoked.
+    fn handle_alert(&self, error: &io::Error) {
+        let network = &self.pool.network;
+        if network.credential().machine_claims().is_some() {
+            if is_revocation_alert(error) || is_expiry_alert(error) {
+                network.renewal_request().notify_waiters();
+            }
+        } else if is_revocation_alert(error) {
+            network.add_revocations(Revocations::from_names([&network.identity().name]));
         }
     }
 
@@ -161,7 +173,7 @@ impl LinkDriver {
     ) -> io::Result<()> {
         let is_peer = remote.role == Role::Peer;
         let (network, mut remote_level) = (&self.pool.network, FeatureLevel::MAX);
-        let mut sent_name_count = 0;
+        let mut sent_generation = 0;
         let mut reader =
             FrameReader::new(reader, remote.role, self.pool.get_memory_budget(remote.role));
         while let Some(frame) = reader.read_frame().await? {
@@ -202,7 +214,12 @@ impl LinkDriver {
                     network.add_revocations(Revocations::from_names(names));
                     continue;
                 }
+                Frame::RevokedMachines(machines) if is_peer => {
+                    network.add_revocations(Revocations { machines, ..Revocations::default() });
+                    continue;
+                }
                 Frame::Hello { .. }
+                | Frame::RevokedMachines(_)
                 | Frame::Message(_)
                 | Frame::Levels(_)
                 | Frame::RevokedNames(_) => {
@@ -224,7 +241,7 @@ impl LinkDriver {
                     }
                     if !is_peer && matches!(request, Request::Index { .. } | Request::RelayQuery(_))
                     {
-                        self.send_revoked_names(&mut sent_name_count);
+                        self.send_revocations(&mut sent_generation);
                     }
                     let identity = remote.clone();
                     ControlEvent::Request { identity, remote_address, request, responder }
@@ -250,16 +267,16 @@ impl LinkDriver {
         Ok(())
     }
 
-    /// Queues the revoked names unless `sent_count` says that the client has them all.
-    fn send_revoked_names(&self, sent_count: &mut usize) {
+    /// Queues the revoked names and machines unless `sent_generation` says that the client has them all.
+    fn send_revocations(&self, sent_generation: &mut usize) {
         let revocations = &self.pool.network.trust_store().revocations;
-        if revocations.count_names() == *sent_count {
-            return;
-        }
-        let names = revocations.list_names();
-        let count = names.len();
-        if Frame::RevokedNames(names).encode().and_then(|it| self.link.queue_frame(it)).is_ok() {
-            *sent_count = count;
+        let generation = revocations.get_generation();
+        let queue_frame = |frame: Frame| frame.encode().and_then(|it| self.link.queue_frame(it));
+        if generation != *sent_generation
+            && queue_frame(Frame::RevokedNames(revocations.list_names())).is_ok()
+            && queue_frame(Frame::RevokedMachines(revocations.get_machines())).is_ok()
+        {
+            *sent_generation = generation;
         }
     }
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
 use heronfs_proto::control::{PeerMessage, Request, Response};
-use heronfs_proto::{FeatureLevels, Role, codec};
+use heronfs_proto::{FeatureLevels, MachineSet, Role, codec};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -79,6 +79,8 @@ pub(super) enum Frame {
     /// From a peer to a client, ahead of a reply of the index. A client that has just started would
     /// otherwise store chunks on peers whose fleet credential is revoked.
     RevokedNames(Vec<String>),
+    /// The same for enrolled machines.
+    RevokedMachines(MachineSet),
 }
 
 /// What is known of a [`Frame`] that this release cannot decode.
@@ -134,9 +136,10 @@ impl Frame {
             _ if bytes.len() > MAX_CONTROL_MESSAGE_BYTES => {
                 return Err(SendError::TooLarge(bytes.len()));
             }
-            Self::Hello { .. } | Self::RevokedNames(_) | Self::Message(PeerMessage::Ring(_)) => {
-                RING_STREAM
-            }
+            Self::Hello { .. }
+            | Self::RevokedNames(_)
+            | Self::RevokedMachines(_)
+            | Self::Message(PeerMessage::Ring(_)) => RING_STREAM,
             Self::Message(PeerMessage::Consensus(it)) if it.body.is_bulk() => SNAPSHOT_STREAM,
             Self::Message(PeerMessage::Consensus(_)) => CONSENSUS_STREAM,
             Self::Message(_) => GOSSIP_STREAM,

@@ -20,7 +20,7 @@ use crate::connection::ConnectionKind;
 use crate::key_exchange::{KernelRandom, X25519};
 use crate::trust::TrustStore;
 
-static SIGNATURE_ALGORITHMS: WebPkiSupportedAlgorithms = WebPkiSupportedAlgorithms {
+pub(super) static SIGNATURE_ALGORITHMS: WebPkiSupportedAlgorithms = WebPkiSupportedAlgorithms {
     all: &[webpki::aws_lc_rs::ED25519],
     mapping: &[(SignatureScheme::ED25519, &[webpki::aws_lc_rs::ED25519])],
 };
@@ -32,7 +32,14 @@ pub(crate) fn build_configs(
     chain: Vec<CertificateDer<'static>>,
     trust_store: &Arc<TrustStore>,
 ) -> Result<(ClientConfig, ServerConfig), Error> {
-    let provider = Arc::new(CryptoProvider {
+    let resolver = create_resolver(key, chain)?;
+    let protocols = ConnectionKind::ALL.map(ConnectionKind::to_alpn).to_vec();
+    let client = build_client_config(resolver.clone(), trust_store.clone())?;
+    Ok((client, build_server_config(resolver, trust_store.clone(), protocols)?))
+}
+
+fn create_provider() -> Arc<CryptoProvider> {
+    Arc::new(CryptoProvider {
         cipher_suites: vec![
             cipher_suite::TLS13_AES_128_GCM_SHA256,
             cipher_suite::TLS13_AES_256_GCM_SHA384,
@@ -41,29 +48,45 @@ pub(crate) fn build_configs(
         secure_random: &KernelRandom,
         signature_verification_algorithms: SIGNATURE_ALGORITHMS,
         ..default_provider()
-    });
-    let signing_key = sign::any_eddsa_type(&key.into())?;
-    let certified_key = CertifiedKey::new(chain, signing_key);
-    let resolver = Arc::new(SingleCertAndKey::from(certified_key));
+    })
+}
 
-    let mut client = ClientConfig::builder_with_provider(provider.clone())
+pub(super) fn create_resolver(
+    key: &[u8],
+    chain: Vec<CertificateDer<'static>>,
+) -> Result<Arc<SingleCertAndKey>, Error> {
+    Ok(Arc::new(CertifiedKey::new(chain, sign::any_eddsa_type(&key.into())?).into()))
+}
+
+pub(super) fn build_client_config(
+    resolver: Arc<SingleCertAndKey>,
+    verifier: Arc<dyn ServerCertVerifier>,
+) -> Result<ClientConfig, Error> {
+    let mut client = ClientConfig::builder_with_provider(create_provider())
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .dangerous()
-        .with_custom_certificate_verifier(trust_store.clone())
-        .with_client_cert_resolver(resolver.clone());
+        .with_custom_certificate_verifier(verifier)
+        .with_client_cert_resolver(resolver);
     client.resumption = Resumption::disabled();
     client.enable_sni = false;
     client.enable_secret_extraction = true;
+    Ok(client)
+}
 
-    let mut server = ServerConfig::builder_with_provider(provider)
+pub(super) fn build_server_config(
+    resolver: Arc<SingleCertAndKey>,
+    verifier: Arc<dyn ClientCertVerifier>,
+    protocols: Vec<Vec<u8>>,
+) -> Result<ServerConfig, Error> {
+    let mut server = ServerConfig::builder_with_provider(create_provider())
         .with_protocol_versions(&[&rustls::version::TLS13])?
-        .with_client_cert_verifier(trust_store.clone())
+        .with_client_cert_verifier(verifier)
         .with_cert_resolver(resolver);
     server.session_storage = Arc::new(NoServerSessionStorage {});
     server.send_tls13_tickets = 0;
     server.enable_secret_extraction = true;
-    server.alpn_protocols = ConnectionKind::ALL.map(ConnectionKind::to_alpn).to_vec();
-    Ok((client, server))
+    server.alpn_protocols = protocols;
+    Ok(server)
 }
 
 fn is_alert(error: &io::Error, alert: AlertDescription) -> bool {
@@ -78,6 +101,11 @@ pub(crate) fn is_protocol_mismatch(error: &io::Error) -> bool {
 /// Returns whether `error` means that the other end knows this end's credential as revoked.
 pub(crate) fn is_revocation_alert(error: &io::Error) -> bool {
     is_alert(error, AlertDescription::CertificateRevoked)
+}
+
+/// Returns whether `error` means that the other end considers this end's certificate expired.
+pub(crate) fn is_expiry_alert(error: &io::Error) -> bool {
+    is_alert(error, AlertDescription::CertificateExpired)
 }
 
 /// Returns the cause if `error` means that one end refused the other's credential, so that a
@@ -133,6 +161,8 @@ macro_rules! implement_signature_verification {
         }
     };
 }
+
+pub(super) use implement_signature_verification;
 
 impl ServerCertVerifier for TrustStore {
     /// `Network` checks the role and the peer ID after the handshake, before it sends any data.

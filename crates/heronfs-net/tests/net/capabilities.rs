@@ -47,7 +47,7 @@ fn grant_removal_invalidates_only_earlier_capabilities_of_its_user_volume_and_ac
         (vec![GrantRemoval { time: old_time, sequence: 10, ..removal.clone() }], [true, true]),
     ] {
         let (peer, list) =
-            (cluster.create_peer(), Revocations { names: Vec::new(), grant_removals });
+            (cluster.create_peer(), Revocations { grant_removals, ..Revocations::default() });
         let capability =
             peer.issue_capability(user.identity(), &build_terms(&[blob_id], Access::Write));
         peer.add_revocations(list.clone());

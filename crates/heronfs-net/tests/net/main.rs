@@ -4,6 +4,7 @@ mod capabilities;
 mod connections;
 mod credentials;
 mod echo;
+mod enrollment;
 mod host_peer;
 mod pool;
 mod releases;

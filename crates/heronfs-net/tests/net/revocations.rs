@@ -86,7 +86,7 @@ async fn grant_removal_is_acknowledged_only_once_it_is_stored() {
     let [directory, moved_directory] = ["data", "moved"].map(|name| parent.path().join(name));
     let peer = ExchangingPeer::start(&cluster, &directory);
     let grant_removals = vec![build_grant_removal("former", Access::None, 5)];
-    let list = Revocations { grant_removals, names: Vec::new() };
+    let list = Revocations { grant_removals, ..Revocations::default() };
     let request_removal =
         || request_revocation(Network::new(&cluster.admin).unwrap(), &peer, list.clone());
 
@@ -119,7 +119,7 @@ async fn users_invalid_names_and_too_many_names_revoke_nothing() {
         (Revocations::from_names(["a b"]), "credential name"),
         (Revocations::from_names(too_many), "limit of 2048 revoked credentials"),
         (
-            Revocations { names: Vec::new(), grant_removals },
+            Revocations { grant_removals, ..Revocations::default() },
             "limit of 4096 recently removed grants",
         ),
     ] {

@@ -16,19 +16,28 @@ fn load_cluster_id(data_directory: &Path) -> Option<String> {
     decode_record(&std::fs::read(data_directory.join(CLUSTER_FILE)).ok()?).ok()
 }
 
-/// Fails if the data directory belongs to another cluster than `fleet_credential`. It changes nothing.
+/// Fails if the data directory belongs to another cluster than `credential`. It changes nothing.
 pub(super) fn check_cluster_id(
     config: &PeerConfig,
-    fleet_credential: &Credential,
+    credential: &Credential,
 ) -> Result<(), PeerError> {
-    let (data_directory, cluster_id) = (&config.data_directory, fleet_credential.cluster_id());
+    match load_cluster_id(&config.data_directory) {
+        None => check_unbound_directory(config, credential),
+        Some(_) => check_stored_cluster_id(&config.data_directory, &credential.cluster_id()),
+    }
+}
+
+/// Fails if `data_directory` records another cluster than `cluster_id`.
+pub(super) fn check_stored_cluster_id(
+    data_directory: &Path,
+    cluster_id: &str,
+) -> Result<(), PeerError> {
     match load_cluster_id(data_directory) {
-        None => check_unbound_directory(config, fleet_credential),
         Some(stored_id) if stored_id != cluster_id => Err(PeerError::InvalidSetting(format!(
             "data directory {data_directory:?} belongs to cluster {stored_id}, but the credential \
              to cluster {cluster_id}; use that cluster's credential, or an empty directory"
         ))),
-        Some(_) => Ok(()),
+        _ => Ok(()),
     }
 }
 

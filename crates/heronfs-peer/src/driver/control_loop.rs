@@ -264,7 +264,10 @@ impl ControlLoop {
             Response::Index(response) => sign_capability(network, caller, response),
             Response::Status(status) => {
                 status.credential_name = network.identity().name.clone();
-                status.warnings.extend(network.credential().get_expiry_warning(SystemTime::now()));
+                let credential = network.credential();
+                status.issuer_name =
+                    credential.machine_claims().and(credential.fleet_name()).map(str::to_owned);
+                status.warnings.extend(credential.get_expiry_warning(SystemTime::now()));
             }
             _ => {}
         }

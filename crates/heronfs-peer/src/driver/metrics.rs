@@ -57,7 +57,9 @@ fn register_gauges(registry: &mut Registry, status: &PeerStatus, plane: &DataPla
     let local_id = Some(summary.contact.peer_id);
     let count_groups =
         |leader_id| status.groups.iter().filter(|g| g.leader_id == leader_id).count();
-    let expiry = plane.network.credential().expires_at().duration_since(UNIX_EPOCH);
+    let credential = plane.network.credential();
+    let [fleet_expiry, expiry] = [credential.get_fleet_expiry(), credential.expires_at()]
+        .map(|time| time.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs());
     let link_capacity = plane.limiter.measure_link().capacity as u64;
     let gauges = [
         ("uptime_seconds", "Time since the process started", status.uptime_seconds),
@@ -87,8 +89,13 @@ fn register_gauges(registry: &mut Registry, status: &PeerStatus, plane: &DataPla
         ("warnings", "Warnings in the status report", status.warnings.len() as u64),
         (
             "credential_expiry_timestamp_seconds",
-            "Unix time at which the credential expires",
-            expiry.unwrap_or_default().as_secs(),
+            "Unix time at which the fleet credential expires",
+            fleet_expiry,
+        ),
+        (
+            "certificate_expiry_timestamp_seconds",
+            "Unix time at which the peer's own certificate expires",
+            expiry,
         ),
     ];
     for (name, help, value) in gauges {

@@ -19,6 +19,7 @@ mod data_plane;
 mod dial_back;
 mod disk;
 mod disk_monitor;
+mod enrollment;
 mod event_queue;
 mod feature_level;
 mod history_files;
@@ -29,6 +30,7 @@ mod index_queue;
 mod index_thread;
 mod join_monitor;
 mod limiter;
+mod machine_registry;
 mod memory;
 mod metrics;
 mod pull;
@@ -45,8 +47,10 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use heronfs_net::{ConnectionKind, ControlPool, CredentialError, RevocationExchange};
-use heronfs_proto::{Contact, FeatureLevel};
+use heronfs_net::{
+    ConnectionKind, ControlPool, CredentialError, EnrollmentError, RevocationExchange,
+};
+use heronfs_proto::{Contact, FeatureLevel, MachineName};
 use heronfs_store::StoreError;
 use tokio::runtime::{Builder, Handle};
 use tokio::signal::unix::{SignalKind, signal};
@@ -58,10 +62,12 @@ use self::consensus_pool::ConsensusPool;
 use self::control_loop::ControlLoop;
 use self::data_plane::{CoreHandle, DataPlane};
 use self::disk::{Disk, THREAD_KEEP_ALIVE, build_background_runtime};
+pub use self::enrollment::{Enrollment, EnrollmentConfig, enroll_machine};
 use self::host_monitor::HostMonitor;
 use self::index_queue::ClientQueue;
 use self::index_thread::IndexThread;
 use self::limiter::Limiter;
+use self::machine_registry::RootRegistry;
 use self::startup::Resources;
 use self::timer::Timer;
 use crate::{PeerConfig, PeerInput};
@@ -109,6 +115,9 @@ pub enum PeerError {
     /// The cluster has revoked the peer's fleet credential, which has this name.
     #[error("the fleet credential {0:?} is revoked; install the current one on this host")]
     Revoked(String),
+    /// No certificate was issued, or the machine is revoked.
+    #[error(transparent)]
+    Enrollment(#[from] EnrollmentError),
     /// A setting is invalid. The text names it.
     #[error("{0}")]
     InvalidSetting(String),
@@ -214,6 +223,8 @@ async fn run_peer(
     });
     let (client_queue, index_replies) = ClientQueue::new();
     let service = ClientService::new(client_pool.clone(), client_queue.clone(), bound_address);
+    let (registry_pool, router) = service.share_routes();
+    listener.issue_certificates(RootRegistry { pool: registry_pool, router });
     let bulk_context = bulk.enter();
     let cache =
         host_cache::start_cache(&config, plane.clone(), service.share_routes(), bound_address);
@@ -253,6 +264,7 @@ async fn run_peer(
     clients.spawn(accept_connections(listener, pools, servers, bulk.clone()));
     bulk.spawn(memory::run_memory_release());
     bulk.spawn(plane.network.clone().follow_credential_file());
+    bulk.spawn(enrollment::renew_certificates(plane.network.clone(), &config));
     let (directory, cursor) =
         (config.data_directory.clone(), state.update_state(|it| it.scrub_cursor));
     bulk.spawn(background_scrub::run_background_scrub(
@@ -278,7 +290,10 @@ async fn run_peer(
     let index_thread = tokio::select! {
         result = control_loop.run(events, client_events, commands) => result?,
         error = storing_levels => return Err(error),
-        Ok(()) = exchanging => return Err(PeerError::Revoked(credential_name)),
+        Ok(()) = exchanging => return Err(match MachineName::parse(&credential_name) {
+            Some(_) => EnrollmentError::Revoked(credential_name).into(),
+            None => PeerError::Revoked(credential_name),
+        }),
     };
     tokio::time::sleep(EXIT_FLUSH_DELAY).await;
     Ok(index_thread)

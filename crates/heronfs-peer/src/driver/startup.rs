@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use heronfs_index::{FileStorage, IndexStorage};
-use heronfs_net::{Credential, IDENTITY_FILE_NAME, Network};
+use heronfs_net::Network;
 use heronfs_proto::ring::PeerInfo;
 use heronfs_proto::{BootTime, Contact, Incarnation};
 use heronfs_replica::ReplicaConfig;
@@ -15,8 +15,9 @@ use heronfs_store::{Store, StoreOptions, create_private_directory};
 
 use super::PeerError;
 use super::cluster_file::{adopt_cluster_id, check_cluster_id};
+use super::enrollment::{load_peer_credential, prepare_identity};
 use super::feature_level::load_feature_level;
-use super::history_files::{load_history, reset_history};
+use super::history_files::load_history;
 use super::host::{find_local_address, get_unix_seconds, resolve_advertised_name};
 use super::state_file::StateWriter;
 use crate::{CoreConfig, HostState, MAX_ZONE_BYTES, PeerConfig, PeerCore};
@@ -41,28 +42,29 @@ impl Resources {
             return Err(PeerError::InvalidSetting(cause));
         }
         heronfs_net::prepare_descriptor_table();
-        let fleet_credential = Credential::load(&config.credential_path)?;
-        if let Some(warning) = fleet_credential.get_expiry_warning(SystemTime::now()) {
+        let credential = load_peer_credential(config)?;
+        if let Some(warning) = credential.get_expiry_warning(SystemTime::now()) {
             tracing::warn!("{warning}");
         }
         let directory = &config.data_directory;
-        check_cluster_id(config, &fleet_credential)?;
+        check_cluster_id(config, &credential)?;
         let feature_level = load_feature_level(directory)?;
         create_private_directory(directory)?;
         let disk_bytes = rustix::fs::statvfs(directory)
             .map_or(u64::MAX, |statistics| statistics.f_blocks.saturating_mul(statistics.f_frsize));
         let options = StoreOptions {
-            chunk_size: fleet_credential.parameters().chunk_size,
+            chunk_size: credential.parameters().chunk_size,
             capacity_bytes: Some(config.capacity_bytes.unwrap_or(disk_bytes / 2)),
         };
         let store = Store::open(directory, options)?;
         let default_reserve_bytes = (disk_bytes / 20).min(MAX_DEFAULT_RESERVE_BYTES);
         store.set_reserve(config.reserve_bytes.unwrap_or(default_reserve_bytes));
-        adopt_cluster_id(directory, &fleet_credential.cluster_id());
-        if !directory.join(IDENTITY_FILE_NAME).exists() {
-            reset_history(directory)?;
-        }
-        let network = Network::new(&fleet_credential.derive_peer(directory)?)?;
+        adopt_cluster_id(directory, &credential.cluster_id());
+        prepare_identity(directory)?;
+        let network = match credential.is_fleet() {
+            true => Network::new(&credential.derive_peer(directory)?)?,
+            false => Network::new(&credential)?,
+        };
         network.raise_feature_level(feature_level);
         Ok(Self {
             network,

@@ -21,11 +21,11 @@ const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 /// The same for each query of the root group.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Fails if the cluster of `fleet_credential` answers, and knows none of the voters and volumes in
+/// Fails if the cluster of `credential` answers, and knows none of the voters and volumes in
 /// the data directory. It changes neither the directory nor the cluster.
 pub(super) fn check_unbound_directory(
     config: &PeerConfig,
-    fleet_credential: &Credential,
+    credential: &Credential,
 ) -> Result<(), PeerError> {
     // The store and the index report their own errors when they open.
     let directory = &config.data_directory;
@@ -37,7 +37,7 @@ pub(super) fn check_unbound_directory(
         return Ok(());
     }
     let runtime = Builder::new_current_thread().enable_all().build().map_err(PeerError::Runtime)?;
-    let network = Network::new(&fleet_credential.derive_ephemeral_peer()?)?;
+    let network = Network::new(credential)?;
     let is_known = runtime.block_on(async {
         let (pool, _) = ControlPool::with_kind(network, ConnectionKind::Client);
         let router = Router::new(resolve_seeds(&config.seeds, false));
@@ -51,7 +51,7 @@ pub(super) fn check_unbound_directory(
                 "data directory {directory:?} belongs to another cluster: the root index of cluster \
                  {} knows none of its voters and volumes; use that cluster's credential, or an \
                  empty directory",
-                fleet_credential.cluster_id()
+                credential.cluster_id()
             )));
         }
     }

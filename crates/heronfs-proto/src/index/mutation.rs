@@ -238,6 +238,9 @@ pub enum Mutation {
     /// fails with `NotFound` unless the directory is an S3 marker, and otherwise with `AlreadyExists`
     /// if it is one. From feature level 2.
     SetMarker { destination: Destination, replaces_marker: bool, attributes: Attributes },
+
+    /// Root group: changes a token or a machine. From feature level 3.
+    Enrollment(crate::enrollment::EnrollmentMutation),
 }
 
 /// The successful result of a [`Mutation`].
@@ -264,4 +267,6 @@ pub enum Outcome {
     LockSession(LockSessionId),
     /// The lock has the requested mode. This is the node's current version, unless it was removed.
     LockSet(Option<VersionId>),
+    /// A token or a machine.
+    Enrollment(crate::enrollment::EnrollmentReply),
 }

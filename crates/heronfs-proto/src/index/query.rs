@@ -100,6 +100,9 @@ pub enum Query {
     GetSegmentHashes(Vec<SegmentId>),
     /// `Renames` in the whole volume after `since`, by their time. From feature level 3.
     ListRenames { since: UnixTime, start_after: Option<VersionCursor>, limit: u32 },
+
+    /// Root group: `Enrollment`.
+    Enrollment(crate::enrollment::EnrollmentQuery),
 }
 
 impl Query {

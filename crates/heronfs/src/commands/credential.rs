@@ -1,12 +1,17 @@
 //! `heronfs credential`
 
-use std::path::PathBuf;
+mod machines;
+mod revoke;
+
+use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use anyhow::Context as _;
 use clap::{Args, Subcommand, ValueEnum};
 use heronfs_client::Error;
-use heronfs_net::{ADMIN_NAME, Credential, CredentialError, FLEET_NAME, validate_credential_name};
+use heronfs_net::{
+    ADMIN_NAME, Credential, CredentialError, FLEET_NAME, MACHINE_CERTIFICATE_FILE_NAME,
+    validate_credential_name,
+};
 use heronfs_proto::Role;
 use heronfs_proto::index::IndexError;
 use serde_json::{Value, json};
@@ -23,16 +28,20 @@ const REVOCATION_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 pub enum Command {
     /// Issue a credential; requires the admin.pem that `heronfs init` wrote, and works offline
     Create(CreateArguments),
-    /// Refuse every credential with this name from now on; this cannot be undone
-    Revoke {
-        /// The name that the credential was created with
-        #[arg(value_parser = parse_credential_name)]
-        name: String,
-        /// Revoke a fleet credential although live peers use it, which excludes those peers
-        #[arg(long)]
-        force: bool,
+    /// Print a token with which machines can run `heronfs enroll`
+    Token(machines::TokenArguments),
+    /// List the tokens that have uses left
+    Tokens,
+    /// Refuse a token from now on; the machines that have used it stay enrolled
+    CancelToken {
+        /// The token, or its ID
+        token: String,
     },
-    /// List the revoked names
+    /// List the enrolled machines, revoked ones included
+    Machines,
+    /// Refuse one machine, or every credential with this name, from now on; this cannot be undone
+    Revoke(revoke::Arguments),
+    /// List the revoked names, and for an administrator also the revoked machines
     Revoked,
     /// Show the role, name and expiry of a credential, offline
     Show {
@@ -61,7 +70,7 @@ pub struct CreateArguments {
 enum RoleArgument {
     /// Access to the volumes that grant it
     User,
-    /// A fleet credential, which any number of peers share
+    /// A fleet credential, which any number of peers share, and with which they enroll machines
     Peer,
     /// Access to all volumes, and administration except the creation of credentials
     Admin,
@@ -75,23 +84,28 @@ pub fn parse_credential_name(text: &str) -> Result<String, CredentialError> {
 pub async fn run(command: Command, context: &Context) -> anyhow::Result<()> {
     match command {
         Command::Create(arguments) => create_credential(arguments, context).await,
-        Command::Revoke { name, force } => revoke_credential(&name, force, context).await,
-        Command::Revoked => {
-            let mut output = context.open_output();
-            for name in context.connect().await?.list_revocations().await? {
-                output.write_record(&json!({"name": name}), &name)?;
-            }
-            Ok(output.finish()?)
-        }
+        Command::Token(arguments) => machines::create_token(arguments, context).await,
+        Command::Tokens => machines::list_tokens(context).await,
+        Command::CancelToken { token } => machines::cancel_token(&token, context).await,
+        Command::Machines => machines::list_machines(context).await,
+        Command::Revoke(arguments) => revoke::revoke_name(arguments, context).await,
+        Command::Revoked => revoke::list_revoked_names(context).await,
         Command::Show { file } => {
             let credential = match file {
-                Some(path) => Credential::load(path)?,
+                Some(path) => load_credential_file(&path)?,
                 None => context.load_credential()?,
             };
             let record = describe_credential(&credential);
             Ok(context.print_record(&record, format_fields(&record))?)
         }
     }
+}
+
+/// The key of a machine's certificate is in another file.
+fn load_credential_file(path: &Path) -> Result<Credential, CredentialError> {
+    let directory = path.parent().filter(|_| path.ends_with(MACHINE_CERTIFICATE_FILE_NAME));
+    let machine = directory.and_then(|directory| Credential::load_machine(directory).transpose());
+    machine.unwrap_or_else(|| Credential::load(path))
 }
 
 fn describe_credential(credential: &Credential) -> Value {
@@ -141,21 +155,4 @@ async fn is_known_as_revoked(name: &str, context: &Context) -> bool {
     let list_revocations = async { anyhow::Ok(context.connect().await?.list_revocations().await?) };
     let result = tokio::time::timeout(REVOCATION_CHECK_TIMEOUT, list_revocations).await;
     matches!(result, Ok(Ok(names)) if names.iter().any(|revoked_name| revoked_name == name))
-}
-
-async fn revoke_credential(name: &str, is_forced: bool, context: &Context) -> anyhow::Result<()> {
-    let client = context.connect().await?;
-    if !is_forced
-        && client.network().identity().role == Role::Admin
-        && let peer_count @ 1.. = (client.count_peers_with_credential(name).await)
-            .context("cannot check the peers; --force revokes without that")?
-    {
-        return Err(UsageError(format!(
-            "{peer_count} live peers use the fleet credential {name:?} and would be excluded; \
-             give them a new one first, or pass --force"
-        ))
-        .into());
-    }
-    client.revoke_credential(name).await?;
-    Ok(context.print_record(&json!({"name": name}), format_args!("Revoked {name}."))?)
 }

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use anyhow::Context as _;
 use clap::Args;
 use heronfs_local::{ClusterOptions, LocalCluster, MAX_PEER_COUNT, VOLUME};
+use heronfs_proto::enrollment::MachineTerms;
 use heronfs_proto::{ChunkSize, MIN_COPIES};
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
@@ -28,6 +29,9 @@ pub struct Arguments {
     /// Chunk size of a new cluster
     #[arg(long, value_name = "SIZE", default_value = "4MiB", value_parser = parse_chunk_size)]
     chunk_size: ChunkSize,
+    /// Enroll the peers that are not seeds, so that each has its own certificate
+    #[arg(long)]
+    enroll: bool,
 }
 
 /// Parses the value of `--peers`.
@@ -46,6 +50,8 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
     let program = env::current_exe().context("cannot find the heronfs binary")?;
     let mut options = ClusterOptions::new(program, arguments.directory, peer_count);
     options.parameters.chunk_size = arguments.chunk_size;
+    options.certificate_lifetime =
+        arguments.enroll.then(|| MachineTerms::default().certificate_lifetime);
     let cluster = tokio::select! {
         result = tokio::task::spawn_blocking(|| LocalCluster::start(options)) => result??,
         // The peers' process group ends with this process.

@@ -40,7 +40,7 @@ pub fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
         &json!({"admin_credential": admin_path, "peer_credential": peer_path}),
         format_args!(
             "Wrote {admin_path}: it holds the cluster's CA key, so keep it private and back it up.\n\
-             Wrote {peer_path}: copy it to every peer."
+             Wrote {peer_path}: copy it to the seeds; other machines run `heronfs enroll`."
         ),
     )?)
 }

@@ -10,6 +10,7 @@ mod demo;
 mod dev;
 mod documentation;
 mod du;
+mod enroll;
 mod fsck;
 mod fsck_zones;
 mod get;
@@ -61,12 +62,14 @@ pub enum Command {
     Init(init::Arguments),
     /// Run a storage peer in the foreground
     Peer(PeerSettings),
+    /// Give this machine's peer its own certificate; a repeat spends no use of the token
+    Enroll(enroll::Arguments),
     /// Found the index of a new cluster; a repeat changes nothing
     Bootstrap(bootstrap::Arguments),
     /// Create and administer volumes, the top-level directories
     #[command(subcommand)]
     Volume(volume::Command),
-    /// Create and revoke credentials
+    /// Create and revoke credentials, tokens and machines
     #[command(subcommand)]
     Credential(credential::Command),
 
@@ -147,6 +150,7 @@ impl Command {
     pub fn run(self, context: &Context) -> anyhow::Result<()> {
         match self {
             Self::Peer(arguments) => peer::run(arguments, context),
+            Self::Enroll(arguments) => enroll::run(arguments, context),
             command => block_on(command.is_single_threaded(), async {
                 let result = command.run_async(context).await;
                 context.close().await;
@@ -159,7 +163,7 @@ impl Command {
         match self {
             Self::Init(arguments) => init::run(arguments, context),
             Self::Inspect(arguments) => inspect::run(arguments, context),
-            Self::Peer(_) => unreachable!("the peer creates its own runtimes"),
+            Self::Peer(_) | Self::Enroll(_) => unreachable!("these create their own runtimes"),
             Self::Demo(arguments) => demo::run(arguments, context).await,
             Self::Dev(arguments) => dev::run(arguments, context).await,
             Self::Bootstrap(arguments) => bootstrap::run(arguments, context).await,

@@ -84,7 +84,7 @@ fn build_config(arguments: PeerSettings, context: &Context) -> Result<PeerConfig
     let data_directory = arguments.data_dir.or(file.data_dir);
     let listen_address = arguments.listen.or(file.listen);
     let defaults = PeerConfig::new(
-        context.get_credential_path()?.to_owned(),
+        context.settings.credential.clone(),
         data_directory.ok_or_else(|| UsageError::for_missing("--data-dir", "HERONFS_DATA_DIR"))?,
         listen_address.ok_or_else(|| UsageError::for_missing("--listen", "HERONFS_LISTEN"))?,
     );

@@ -22,6 +22,7 @@ struct PeerRecord<'a> {
     state: &'static str,
     version: Option<&'a str>,
     credential_name: Option<&'a str>,
+    issuer_name: Option<&'a str>,
     used_bytes: Option<u64>,
     capacity_bytes: Option<u64>,
     warnings: &'a [String],
@@ -56,7 +57,10 @@ struct Totals<'a> {
     used_bytes: u64,
     capacity_bytes: u64,
     peers_by_version: BTreeMap<&'a str, usize>,
+    /// The peers that have a fleet credential.
     peers_by_credential: BTreeMap<&'a str, usize>,
+    /// The enrolled machines, by the fleet credential that has issued their certificates.
+    peers_by_issuer: BTreeMap<&'a str, usize>,
     peers_by_zone: BTreeMap<&'a str, usize>,
 }
 
@@ -73,7 +77,10 @@ impl<'a> Totals<'a> {
             totals.capacity_bytes =
                 totals.capacity_bytes.saturating_add(peer.summary.capacity_bytes);
             *totals.peers_by_version.entry(&peer.version).or_default() += 1;
-            *totals.peers_by_credential.entry(&peer.credential_name).or_default() += 1;
+            match &peer.issuer_name {
+                Some(name) => *totals.peers_by_issuer.entry(name).or_default() += 1,
+                None => *totals.peers_by_credential.entry(&peer.credential_name).or_default() += 1,
+            }
             *totals.peers_by_zone.entry(&peer.summary.zone).or_default() += 1;
         }
         totals
@@ -84,11 +91,11 @@ impl<'a> Totals<'a> {
             let items = counts.iter().map(|(name, count)| {
                 format!("{} ({count})", escape_text(if name.is_empty() { "-" } else { name }))
             });
-            Vec::from_iter(items).join(", ")
+            if counts.is_empty() { "-".to_owned() } else { Vec::from_iter(items).join(", ") }
         };
         format!(
             "\n{} peers answered, {} with warnings; {} unreachable\n\
-             space: {} of {} used\nreleases: {}\ncredentials: {}\nzones: {}",
+             space: {} of {} used\nreleases: {}\ncredentials: {}\nenrolled by: {}\nzones: {}",
             self.peer_count,
             self.warning_peer_count,
             self.unreachable_peer_count,
@@ -96,6 +103,7 @@ impl<'a> Totals<'a> {
             Size(self.capacity_bytes),
             format_counts(&self.peers_by_version),
             format_counts(&self.peers_by_credential),
+            format_counts(&self.peers_by_issuer),
             format_counts(&self.peers_by_zone),
         )
     }
@@ -112,6 +120,7 @@ fn list_records(crawl: &RingCrawl) -> Vec<PeerRecord<'_>> {
         state: RingCrawl::describe_state(status),
         version: status.map(|status| status.version.as_str()),
         credential_name: status.map(|status| status.credential_name.as_str()),
+        issuer_name: status.and_then(|status| status.issuer_name.as_deref()),
         used_bytes: status.map(|status| status.summary.used_bytes),
         capacity_bytes: status.map(|status| status.summary.capacity_bytes),
         warnings: status.map_or(&[], |status| &status.warnings),

@@ -11,6 +11,7 @@ mod configuration;
 mod data_directories;
 mod disk_faults;
 mod downloads;
+mod enrollment;
 mod errors;
 mod graceful_leave;
 mod history;

@@ -74,6 +74,19 @@ fn new_cluster_starts_at_the_highest_level_and_an_existing_one_waits_for_finaliz
 }
 
 #[test]
+fn enrollment_waits_for_finalization() {
+    let cluster = start_archived_cluster("feature-level-1.tar.gz");
+    let credential = heronfs_net::Credential::load(cluster.admin_credential_path()).unwrap();
+    let token = heronfs_net::Token::generate(&credential).unwrap().to_text();
+    let enroll = |token| cluster.run(&["enroll", "--data-dir=ws", "--name=ws", "--token", token]);
+    cluster.run(&["credential", "token"]).expect_failure(DENIED, "upgrade finalize");
+    enroll(&token).expect_failure(DENIED, "upgrade finalize");
+    cluster.run(&["upgrade", "finalize"]).expect_success();
+    let token = cluster.run(&["credential", "token", "--json"]).expect_json();
+    enroll(token["token"].as_str().unwrap()).expect_success();
+}
+
+#[test]
 fn crashed_cluster_of_format_2_opens_whole() {
     assert_archive_opens_whole("format-2.tar.gz");
 }

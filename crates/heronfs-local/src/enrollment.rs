@@ -1,0 +1,50 @@
+//! Gives the peers of a local cluster their own certificates.
+
+use std::time::Duration;
+
+use crate::{LocalCluster, LocalError};
+
+impl LocalCluster {
+    /// Enrolls the peers at `indexes` under the names `peer-INDEX`. A running peer keeps the fleet
+    /// credential until its next start. The index must be founded, and a seed must stay unenrolled.
+    pub fn enroll_peers(
+        &self,
+        indexes: &[usize],
+        certificate_lifetime: Duration,
+    ) -> Result<(), LocalError> {
+        if indexes.is_empty() {
+            return Ok(());
+        }
+        let token = self.run_setup_command(&[
+            "credential",
+            "token",
+            &format!("--uses={}", indexes.len()),
+            &format!("--certificate-lifetime={}", certificate_lifetime.as_secs()),
+        ])?;
+        for &index in indexes {
+            let mut command = self.build_client_command();
+            command.env("HERONFS_TOKEN", &token);
+            command.env("HERONFS_DATA_DIR", self.peers()[index].data_directory());
+            command.envs(self.get_zone(index).map(|zone| ("HERONFS_ZONE", zone)));
+            self.run_command(command, &["enroll", &format!("--name=peer-{index}")])?;
+        }
+        Ok(())
+    }
+
+    /// Returns the peers that are neither seeds nor enrolled.
+    pub fn list_unenrolled_peers(&self) -> Vec<usize> {
+        let peers = self.peers().iter().enumerate();
+        let selected = peers
+            .filter(|(_, peer)| !peer.is_enrolled() && !self.seeds().contains(&peer.address()));
+        selected.map(|(index, _)| index).collect()
+    }
+
+    /// Enrolls and restarts the peers that are not seeds, if the options ask for that.
+    pub(crate) fn migrate_peers(&self) -> Result<(), LocalError> {
+        let Some(lifetime) = self.options().certificate_lifetime else { return Ok(()) };
+        let indexes = self.list_unenrolled_peers();
+        self.enroll_peers(&indexes, lifetime)?;
+        self.kill_peers(&indexes);
+        self.restart_peers(&indexes)
+    }
+}

@@ -1,0 +1,270 @@
+//! The tokens and the enrolled machines of the root group.
+
+use std::time::Duration;
+
+use heronfs_proto::enrollment::{
+    EnrollmentMutation, EnrollmentQuery, EnrollmentReply, MAX_MACHINE_LABEL_BYTES, MAX_TOKEN_COUNT,
+    MachineClaims, MachineProfile, MachineRecord, MachineTerms, TokenId, TokenRecord,
+};
+use heronfs_proto::index::IndexError;
+use heronfs_proto::{Identity, MAX_MACHINE_COUNT, MachineName, MachineSet, PeerId, Role};
+
+use crate::error::{Result, check_argument, check_limit};
+use crate::keys::{self, Key};
+use crate::listing::collect_page;
+use crate::state::{State, Table, WritableState};
+use crate::validation::validate_credential_name;
+
+/// A shorter certificate could expire before its first renewal.
+const MIN_CERTIFICATE_LIFETIME: Duration = Duration::from_secs(5);
+/// A `min_serial` further ahead is from a mistyped revocation, and must not exhaust the serials.
+const MAX_SERIAL_GAP: u32 = 1 << 14;
+
+/// The first byte after the tag of [`keys::enrollment`] gives the type of a record.
+fn build_key<V>(kind: &str) -> Key<V> {
+    keys::enrollment().with_text(kind)
+}
+
+fn build_token_prefix() -> Key<TokenRecord> {
+    build_key("t")
+}
+
+fn build_token_key(token_id: TokenId) -> Key<TokenRecord> {
+    build_token_prefix().with_text(&token_id.to_string())
+}
+
+fn build_machine_prefix() -> Key<MachineRecord> {
+    build_key("m")
+}
+
+fn build_machine_key(serial: u32) -> Key<MachineRecord> {
+    build_machine_prefix().with_number(serial.into())
+}
+
+/// The serial of the machine with this key.
+fn build_peer_key(peer_id: PeerId) -> Key<u32> {
+    build_key("p").with_text(&peer_id.to_string())
+}
+
+/// The serial of the latest machine with this name.
+fn build_name_key(name: &str) -> Key<u32> {
+    build_key("n").with_text(name)
+}
+
+fn build_last_serial_key() -> Key<u32> {
+    build_key("s")
+}
+
+/// The words of the [`MachineSet`] of revoked machines, each with its index.
+fn build_revoked_prefix() -> Key<(u32, u64)> {
+    build_key("r")
+}
+
+fn build_revoked_key(index: u32) -> Key<(u32, u64)> {
+    build_revoked_prefix().with_number(index.into())
+}
+
+fn check_caller(identity: &Identity, is_permitted: bool) -> Result<()> {
+    if is_permitted { Ok(()) } else { Err(IndexError::RoleDenied(identity.name.clone()).into()) }
+}
+
+pub(crate) fn authorize_enrollment_query(
+    identity: &Identity,
+    query: &EnrollmentQuery,
+) -> Result<()> {
+    let is_for_issuers =
+        matches!(query, EnrollmentQuery::GetMachine(_) | EnrollmentQuery::GetToken(_));
+    let is_issuer = is_for_issuers && identity.has_fleet_credential();
+    check_caller(identity, is_issuer || identity.role == Role::Admin)
+}
+
+pub(crate) fn authorize_enrollment_mutation(
+    identity: &Identity,
+    mutation: &EnrollmentMutation,
+) -> Result<()> {
+    let is_permitted = match mutation {
+        EnrollmentMutation::Enroll { .. } => identity.has_fleet_credential(),
+        _ => identity.role == Role::Admin,
+    };
+    check_caller(identity, is_permitted)
+}
+
+impl<T: Table> State<T> {
+    pub fn answer_enrollment_query(&self, query: &EnrollmentQuery) -> Result<EnrollmentReply> {
+        Ok(match query {
+            EnrollmentQuery::GetMachine(peer_id) => {
+                EnrollmentReply::Machine(self.follow_serial(&build_peer_key(*peer_id))?)
+            }
+            EnrollmentQuery::GetToken(token_id) => {
+                EnrollmentReply::Token(self.get(&build_token_key(*token_id))?)
+            }
+            EnrollmentQuery::FindMachine(text) => {
+                EnrollmentReply::Machine(match MachineName::parse(text) {
+                    Some(name) => (self.get(&build_machine_key(name.serial))?)
+                        .filter(|record| record.claims.get_name() == name),
+                    None => self.follow_serial(&build_name_key(text))?,
+                })
+            }
+            EnrollmentQuery::ListMachines { start_after, limit } => {
+                let start_after = start_after.map_or_else(build_machine_prefix, build_machine_key);
+                let records = self.scan(build_machine_prefix(), &start_after.bytes)?;
+                let page = collect_page(records, *limit, |_, it| Ok((it.claims.serial, it)))?;
+                EnrollmentReply::Machines(page)
+            }
+            EnrollmentQuery::ListTokens { start_after, limit } => {
+                let start_after = start_after.map_or_else(build_token_prefix, build_token_key);
+                let records = self.scan(build_token_prefix(), &start_after.bytes)?;
+                EnrollmentReply::Tokens(collect_page(records, *limit, |_, it| {
+                    Ok((it.token_id, it))
+                })?)
+            }
+            EnrollmentQuery::ListRevokedMachines => {
+                let words = self.list_values(build_revoked_prefix())?;
+                EnrollmentReply::RevokedMachines(MachineSet::from_words(words))
+            }
+        })
+    }
+
+    fn follow_serial(&self, key: &Key<u32>) -> Result<Option<MachineRecord>> {
+        let get_record = |serial| self.get_required(&build_machine_key(serial));
+        Ok(self.get(key)?.map(get_record).transpose()?)
+    }
+}
+
+impl WritableState<'_> {
+    pub fn apply_enrollment_mutation(
+        &mut self,
+        identity: &Identity,
+        mutation: &EnrollmentMutation,
+    ) -> Result<EnrollmentReply> {
+        Ok(match mutation {
+            EnrollmentMutation::CreateToken { token_id, use_count, validity, terms } => {
+                let record = TokenRecord {
+                    token_id: *token_id,
+                    remaining_use_count: *use_count,
+                    expires: self.header.wall_time.add_duration(*validity),
+                    creator: identity.name.clone(),
+                    terms: terms.clone(),
+                };
+                self.create_token(&record)?;
+                EnrollmentReply::Token(Some(record))
+            }
+            EnrollmentMutation::CancelToken(token_id) => {
+                let record = self.get(&build_token_key(*token_id))?;
+                self.delete(build_token_key(*token_id))?;
+                EnrollmentReply::Token(record)
+            }
+            EnrollmentMutation::Enroll { token_id, peer_id, profile, min_serial } => {
+                let record = match self.follow_serial(&build_peer_key(*peer_id))? {
+                    Some(record) => record,
+                    None => self.enroll_machine(*token_id, *peer_id, profile, *min_serial)?,
+                };
+                EnrollmentReply::Machine(Some(record))
+            }
+            EnrollmentMutation::RevokeMachine { serial } => {
+                EnrollmentReply::Machine(self.revoke_machine(*serial)?)
+            }
+        })
+    }
+
+    fn create_token(&mut self, record: &TokenRecord) -> Result<()> {
+        let MachineTerms { max_ring_positions, certificate_lifetime, .. } = record.terms;
+        check_argument(record.remaining_use_count > 0, "use_count is 0, expected at least 1")?;
+        check_argument(max_ring_positions > 0, "max_ring_positions is 0, expected at least 1")?;
+        check_argument(
+            certificate_lifetime >= MIN_CERTIFICATE_LIFETIME,
+            "certificate_lifetime is below the minimum of 5 s",
+        )?;
+        let mut token_count = 1;
+        for TokenRecord { token_id, expires, .. } in self.list_values(build_token_prefix())? {
+            if expires <= self.header.wall_time {
+                self.delete(build_token_key(token_id))?;
+            } else {
+                token_count += 1;
+            }
+        }
+        check_limit("the number of tokens", token_count, MAX_TOKEN_COUNT as u64)?;
+        Ok(self.put(build_token_key(record.token_id), record)?)
+    }
+
+    fn enroll_machine(
+        &mut self,
+        token_id: TokenId,
+        peer_id: PeerId,
+        profile: &MachineProfile,
+        min_serial: u32,
+    ) -> Result<MachineRecord> {
+        let terms = self.spend_token(token_id)?;
+        validate_credential_name(&profile.name)?;
+        check_argument(!profile.name.contains('#'), "name contains '#', which precedes a serial")?;
+        for (subject, label) in
+            [("the length of host", &profile.host), ("the length of zone", &profile.zone)]
+        {
+            check_limit(subject, label.len() as u64, MAX_MACHINE_LABEL_BYTES as u64)?;
+        }
+        let name_key = build_name_key(&profile.name);
+        if let Some(other) = self.follow_serial(&name_key)?.filter(|it| it.revoked.is_none()) {
+            let name = other.claims.get_name();
+            return Err(IndexError::InvalidRequest(format!(
+                "machine {name} has this name and another key; choose another --name, or have an \
+                 administrator run `heronfs credential revoke {name}`"
+            ))
+            .into());
+        }
+        let serial = self.select_serial(min_serial)?;
+        let record = MachineRecord {
+            peer_id,
+            claims: MachineClaims { serial, profile: profile.clone(), terms },
+            token_id,
+            enrolled: self.header.wall_time,
+            revoked: None,
+        };
+        for key in [build_last_serial_key(), build_peer_key(peer_id), name_key] {
+            self.put(key, &serial)?;
+        }
+        self.put(build_machine_key(serial), &record)?;
+        Ok(record)
+    }
+
+    /// Returns the next serial that is not revoked.
+    fn select_serial(&self, min_serial: u32) -> Result<u32> {
+        let mut serial = self.get(&build_last_serial_key())?.unwrap_or(0) + 1;
+        if (serial..serial + MAX_SERIAL_GAP).contains(&min_serial) {
+            serial = min_serial;
+        }
+        while let (index, bit) = MachineSet::locate_bit(serial)
+            && self.get_revoked_word(index)? & bit != 0
+        {
+            serial += 1;
+        }
+        check_limit("the serial number", serial.into(), u64::from(MAX_MACHINE_COUNT) - 1)?;
+        Ok(serial)
+    }
+
+    fn get_revoked_word(&self, index: u32) -> Result<u64> {
+        Ok(self.get(&build_revoked_key(index))?.map_or(0, |(_, word)| word))
+    }
+
+    /// A later failure of the mutation restores the use.
+    fn spend_token(&mut self, token_id: TokenId) -> Result<MachineTerms> {
+        let key = build_token_key(token_id);
+        let mut token = (self.get(&key)?.filter(|token| self.header.wall_time < token.expires))
+            .ok_or_else(|| IndexError::InvalidRequest(token_id.describe_refusal()))?;
+        token.remaining_use_count -= 1;
+        match token.remaining_use_count {
+            0 => self.delete(key)?,
+            _ => self.put(key, &token)?,
+        }
+        Ok(token.terms)
+    }
+
+    /// The serial is revoked also if its record was lost in a forced recovery.
+    fn revoke_machine(&mut self, serial: u32) -> Result<Option<MachineRecord>> {
+        let (index, bit) = MachineSet::locate_bit(serial);
+        self.put(build_revoked_key(index), &(index, self.get_revoked_word(index)? | bit))?;
+        let Some(mut record) = self.get(&build_machine_key(serial))? else { return Ok(None) };
+        record.revoked.get_or_insert(self.header.wall_time);
+        self.put(build_machine_key(serial), &record)?;
+        Ok(Some(record))
+    }
+}

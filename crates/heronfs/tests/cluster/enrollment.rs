@@ -1,0 +1,327 @@
+//! Tokens, enrollment, renewal and the revocation of machines. Peers 0 to 4 are the seeds.
+
+use std::fs;
+use std::os::unix::fs::{MetadataExt, chown};
+use std::time::{Duration, Instant};
+
+use heronfs_bench::{RunOptions, record_history, record_history_during};
+use heronfs_check::check_history;
+use heronfs_local::{LocalCluster, LocalPeer};
+use heronfs_net::{Credential, Network};
+use heronfs_proto::control::{CallError, Request};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use tokio::runtime::Runtime;
+
+use crate::access_control::{DENIED, REVOCATION_BOUND, create_credential, create_user, run_as};
+use crate::fixture::{
+    CHUNK_BYTES, Finished, PROGRAM, TestCluster, check_continuously, generate_content, run_command,
+    wait_until,
+};
+
+const USAGE: i32 = 2;
+const LONG_LIFETIME: Duration = Duration::from_secs(90 * 86_400);
+const SHORT_LIFETIME: Duration = Duration::from_secs(12);
+
+fn start_enrolled_cluster(peer_count: usize, lifetime: Duration) -> TestCluster {
+    TestCluster::start_with(peer_count, |options| options.certificate_lifetime = Some(lifetime))
+}
+
+fn run_line(cluster: &LocalCluster, command_line: &str) -> Finished {
+    run_command(cluster.build_client_command().args(command_line.split(' ')), &[])
+}
+
+fn create_token(cluster: &LocalCluster, options: &str) -> String {
+    let record = run_line(cluster, &format!("credential token --json {options}")).expect_json();
+    record["token"].as_str().unwrap().to_owned()
+}
+
+/// Enrolls the directory `name` without any credential.
+fn enroll_directory(cluster: &TestCluster, name: &str, token: &str) -> Finished {
+    let mut command =
+        cluster.build_command(&["enroll", "--json", "--data-dir", name, "--name", name]);
+    run_command(command.env_remove("HERONFS_CREDENTIAL").env("HERONFS_TOKEN", token), &[])
+}
+
+fn load_machine(peer: &LocalPeer) -> Credential {
+    Credential::load_machine(&peer.data_directory()).unwrap().unwrap()
+}
+
+/// Waits until `peer_count` peers answer, and returns the totals of `heronfs peers`.
+fn wait_for_peers(cluster: &LocalCluster, peer_count: usize) -> Value {
+    wait_until(|| {
+        let totals = run_line(cluster, "peers --json").expect_json_lines().pop().unwrap();
+        let is_complete =
+            totals["peer_count"] == peer_count && totals["unreachable_peer_count"] == 0;
+        if is_complete { Ok(totals) } else { Err(totals.to_string()) }
+    })
+}
+
+fn wait_for_revoked_exit(peer: &LocalPeer) {
+    wait_until(|| (!peer.is_running()).then_some(()).ok_or("the peer runs".to_owned()));
+    let log = fs::read_to_string(peer.log_path()).unwrap();
+    assert!(log.lines().last().unwrap().contains("is revoked; to enroll"), "{log}");
+}
+
+/// Returns whether every running peer refuses the connections of `credential`.
+fn is_refused_everywhere(cluster: &LocalCluster, credential: &Credential) -> bool {
+    Runtime::new().unwrap().block_on(async {
+        let (pool, _) = heronfs_net::ControlPool::new(Network::new(credential).unwrap());
+        let peers = cluster.peers().iter().filter(|peer| peer.is_running());
+        let calls = peers.map(|peer| pool.call(peer.address(), Request::GetStatus));
+        let results = futures::future::join_all(calls).await;
+        results.iter().all(|result| matches!(result, Err(CallError::Rejected(_))))
+    })
+}
+
+#[test]
+fn token_enrolls_as_many_machines_as_it_has_uses_and_a_repeat_spends_none() {
+    let cluster = TestCluster::start(3);
+    let token =
+        String::from_utf8(run_line(&cluster, "credential token --uses 12").expect_success());
+    let token = token.unwrap();
+    let first = enroll_directory(&cluster, "ws-0", &token).expect_json();
+    assert_eq!((&first["name"], &first["is_new"]), (&json!("ws-0#1"), &json!(true)));
+    assert_eq!(enroll_directory(&cluster, "ws-0", &token).expect_json()["is_new"], false);
+    let shown = cluster.run(&["credential", "show", "--json", "ws-0/machine.pem"]).expect_json();
+    assert_eq!(shown["name"], first["name"]);
+    fs::write(cluster.get_local_path("token"), format!("\u{feff}{token}\r\n")).unwrap();
+    let from_file = ["enroll", "--token-file=token", "--data-dir=other", "--name"];
+    cluster
+        .run(&[&from_file[..], &["ws-0"]].concat())
+        .expect_failure(DENIED, "ws-0#1 has this name");
+    cluster.run(&[&from_file[..], &["other"]].concat()).expect_success();
+    assert_eq!(run_line(&cluster, "credential tokens --json").expect_json()["remaining_uses"], 10);
+
+    let exit_codes = std::thread::scope(|scope| {
+        let (cluster, token) = (&cluster, &token);
+        let enroll =
+            move |index| enroll_directory(cluster, &format!("ws-{index}"), token).exit_code();
+        let threads = Vec::from_iter((1..=16).map(|index| scope.spawn(move || enroll(index))));
+        Vec::from_iter(threads.into_iter().map(|thread| thread.join().unwrap().unwrap()))
+    });
+    let count_code = |expected| exit_codes.iter().filter(|code| **code == expected).count();
+    assert_eq!([0, DENIED].map(count_code), [10, 6]);
+    assert!(run_line(&cluster, "credential tokens").expect_success().is_empty());
+    assert_eq!(run_line(&cluster, "credential machines --json").expect_json_lines().len(), 12);
+
+    // This is the state after a lost reply, and the token has no use left.
+    fs::remove_file(cluster.get_local_path("ws-0/machine.pem")).unwrap();
+    assert_eq!(enroll_directory(&cluster, "ws-0", &token).expect_json()["name"], "ws-0#1");
+
+    cluster.kill_peers(&[0, 1, 2]);
+    let enroll_offline = |directory| {
+        cluster.run(&["enroll", "--timeout=1s", "--token-file=token", "--data-dir", directory])
+    };
+    enroll_offline("ws-0").expect_success();
+    enroll_offline("new").expect_failure(4, "no seed with peer.pem");
+}
+
+#[test]
+fn invalid_tokens_and_other_roles_enroll_nothing() {
+    let (cluster, foreign_cluster) = (TestCluster::start(3), TestCluster::start(3));
+    let (expired, cancelled) =
+        (create_token(&cluster, "--valid-for=0s"), create_token(&cluster, "--uses=9"));
+    run_line(&cluster, &format!("credential cancel-token {cancelled}")).expect_success();
+    run_line(&cluster, &format!("credential cancel-token {cancelled}"))
+        .expect_failure(3, "not found");
+    for (token, exit_code, cause) in [
+        (&*expired, DENIED, "expired, used up or cancelled"),
+        (&*cancelled, DENIED, "expired, used up or cancelled"),
+        (&create_token(&foreign_cluster, "--uses=1"), DENIED, "another cluster"),
+        (&cancelled[..80], USAGE, "the token is malformed"),
+    ] {
+        enroll_directory(&cluster, "ws", token).expect_failure(exit_code, cause);
+    }
+    assert!(run_line(&cluster, "credential machines").expect_success().is_empty());
+    cluster
+        .run(&["peer", "--data-dir=ws", "--listen=127.0.0.1:0"])
+        .expect_failure(DENIED, "enroll");
+
+    enroll_directory(&cluster, "ws", &create_token(&cluster, "--uses=1")).expect_success();
+    let read_file = |name| fs::read_to_string(cluster.get_local_path(name)).unwrap();
+    fs::write(
+        cluster.get_local_path("machine.pem"),
+        read_file("ws/identity") + &read_file("ws/machine.pem"),
+    )
+    .unwrap();
+    fs::copy(cluster.directory().join("credentials/peer.pem"), cluster.get_local_path("fleet.pem"))
+        .unwrap();
+    create_credential(&cluster, "user", "analyst");
+    for name in ["machine", "fleet", "analyst"] {
+        for command_line in [
+            "credential token",
+            "credential tokens",
+            "credential machines",
+            "credential revoke ws",
+            "credential revoke ws#1 --force",
+            "credential create --role user --name new --output new.pem",
+        ] {
+            let arguments = Vec::from_iter(command_line.split(' '));
+            run_as(&cluster, name, &arguments).expect_failure(DENIED, "");
+        }
+    }
+}
+
+#[test]
+fn root_creates_the_files_as_the_owner_of_the_data_directory() {
+    if !rustix::process::geteuid().is_root() {
+        return;
+    }
+    let (cluster, directory) = (TestCluster::start(3), TempDir::new().unwrap());
+    chown(&directory, Some(4321), Some(4322)).unwrap();
+    let (token, path) = (create_token(&cluster, "--uses=1"), directory.path().display());
+    run_line(&cluster, &format!("enroll --name=ws --token={token} --data-dir={path}"))
+        .expect_success();
+    for name in ["identity", "machine.pem"] {
+        let metadata = directory.path().join(name).metadata().unwrap();
+        assert_eq!((metadata.uid(), metadata.gid(), metadata.mode() & 0o777), (4321, 4322, 0o600));
+    }
+}
+
+#[test]
+fn revoked_machine_is_excluded_alone_and_its_name_can_be_enrolled_again() {
+    let cluster = start_enrolled_cluster(9, LONG_LIFETIME);
+    let content = generate_content("revocation", 4 * CHUNK_BYTES);
+    cluster.put("/data/file", &content);
+    let [stolen, switched_off, uninformed] = [8, 7, 6].map(|index| &cluster.peers()[index]);
+    let (credential, process_id) = (load_machine(stolen), cluster.peers()[5].get_process_id());
+    cluster.kill_peers(&[6, 7]);
+    run_line(&cluster, "credential revoke peer-8#1").expect_failure(3, "not found");
+
+    let start = Instant::now();
+    let record = run_line(&cluster, "credential revoke --json peer-8").expect_json();
+    assert_eq!(record["name"], credential.name());
+    wait_until(|| is_refused_everywhere(&cluster, &credential).then_some(()).ok_or(String::new()));
+    println!("every peer refuses the machine after {:?}", start.elapsed());
+    assert!(start.elapsed() < REVOCATION_BOUND);
+    wait_for_revoked_exit(stolen);
+    run_line(&cluster, "credential revoke peer-7").expect_success();
+    let _ = switched_off.start();
+    wait_for_revoked_exit(switched_off);
+    uninformed.start().unwrap();
+    wait_until(|| is_refused_everywhere(&cluster, &credential).then_some(()).ok_or(String::new()));
+    wait_for_peers(&cluster, 7);
+    assert_eq!(cluster.peers()[5].get_process_id(), process_id);
+
+    let all_peers = Vec::from_iter(0..7);
+    cluster.kill_peers(&all_peers);
+    cluster.restart_peers(&all_peers).unwrap();
+    assert!(is_refused_everywhere(&cluster, &credential));
+    assert_eq!(run_line(&cluster, "credential revoked").expect_success(), b"peer-7#3\npeer-8#4\n");
+    let error = cluster.enroll_peers(&[8], LONG_LIFETIME).unwrap_err();
+    assert!(error.to_string().contains("peer-8#4 is revoked"), "{error}");
+    fs::remove_dir_all(stolen.data_directory()).unwrap();
+    cluster.enroll_peers(&[8], LONG_LIFETIME).unwrap();
+    stolen.start().unwrap();
+    assert_eq!(wait_for_peers(&cluster, 8)["peers_by_issuer"], json!({"peer": 3}));
+    cluster.assert_content("/data/file", &content);
+}
+
+#[test]
+fn machine_with_the_name_of_a_user_does_not_shield_that_user() {
+    let cluster = TestCluster::start(3);
+    create_user(&cluster, "analyst", "read");
+    enroll_directory(&cluster, "analyst", &create_token(&cluster, "--uses=1")).expect_success();
+    run_line(&cluster, "credential revoke analyst")
+        .expect_failure(USAGE, "revoke analyst#1, or pass --files");
+    run_line(&cluster, "credential revoke analyst --files").expect_success();
+    run_as(&cluster, "analyst", &["ls", "/data"]).expect_failure(DENIED, "revoked");
+    assert!(run_line(&cluster, "credential machines --json").expect_json()["revoked"].is_null());
+}
+
+#[test]
+fn cluster_whose_voters_have_expired_certificates_starts_by_itself() {
+    let cluster = start_enrolled_cluster(9, SHORT_LIFETIME);
+    cluster.put("/data/file", b"content");
+    // Four of the seeds are enrolled too, so the one issuer is no quorum.
+    cluster.enroll_peers(&[1, 2, 3, 4], SHORT_LIFETIME).unwrap();
+    let all_peers = Vec::from_iter(0..9);
+    cluster.kill_peers(&all_peers);
+    let expiry = cluster.peers()[1..].iter().map(|peer| load_machine(peer).expires_at()).max();
+    wait_until(|| match expiry.unwrap().elapsed() {
+        Ok(elapsed) if elapsed > Duration::from_secs(1) => Ok(()),
+        _ => Err("a certificate is valid".to_owned()),
+    });
+    cluster.restart_peers(&all_peers).unwrap();
+    assert_eq!(run_line(&cluster, "cat /data/file --timeout=100s").expect_success(), b"content");
+    cluster.put("/data/file", b"new");
+    assert_eq!(wait_for_peers(&cluster, 9)["peers_by_issuer"], json!({"peer": 8}));
+}
+
+#[test]
+fn machines_move_to_a_new_fleet_credential_without_a_restart() {
+    let cluster = start_enrolled_cluster(7, LONG_LIFETIME);
+    cluster.put("/data/file", b"content");
+    create_credential(&cluster, "peer", "fleet-2");
+    fs::copy(
+        cluster.get_local_path("fleet-2.pem"),
+        cluster.directory().join("credentials/peer.pem"),
+    )
+    .unwrap();
+    cluster.kill_peers(&[0, 1, 2, 3, 4]);
+    cluster.restart_peers(&[0, 1, 2, 3, 4]).unwrap();
+    assert_eq!(wait_for_peers(&cluster, 7)["peers_by_issuer"], json!({"peer": 2}));
+    run_line(&cluster, "credential revoke peer").expect_failure(USAGE, "2 live peers");
+    run_line(&cluster, "credential revoke peer --force").expect_success();
+    wait_until(|| {
+        let issuers = wait_for_peers(&cluster, 7)["peers_by_issuer"].take();
+        (issuers == json!({"fleet-2": 2})).then_some(()).ok_or(issuers.to_string())
+    });
+    cluster.assert_content("/data/file", b"content");
+}
+
+fn build_run_options(directory: &TempDir) -> RunOptions {
+    RunOptions {
+        seed: 3,
+        peer_count: 9,
+        cli_client_count: 2,
+        duration: Duration::from_secs(15),
+        max_fault_duration: Duration::from_secs(4),
+        stable_duration: Duration::from_secs(2),
+        ..RunOptions::new(PROGRAM.into(), directory.path().into())
+    }
+}
+
+#[test]
+fn no_operation_fails_while_peers_enroll_renew_and_are_revoked() {
+    let directory = TempDir::with_prefix("heronfs-history-").unwrap();
+    let run_scenario = |cluster: &LocalCluster| {
+        let list_ids = || {
+            let records = run_line(cluster, "peers --json").expect_json_lines();
+            Vec::from_iter(records.into_iter().map(|mut record| record["peer_id"].take()))
+        };
+        let (peer_ids, indexes) = (list_ids(), cluster.list_unenrolled_peers());
+        cluster.enroll_peers(&indexes, SHORT_LIFETIME).unwrap();
+        for peer in indexes.iter().map(|index| &cluster.peers()[*index]) {
+            peer.terminate();
+            assert!(peer.wait_for_exit().unwrap().success());
+            peer.start().unwrap();
+            wait_for_peers(cluster, 9);
+        }
+        assert_eq!(list_ids(), peer_ids);
+        check_continuously(SHORT_LIFETIME + Duration::from_secs(3), || {
+            assert!(cluster.peers().iter().all(LocalPeer::is_running));
+        });
+        assert_eq!(wait_for_peers(cluster, 9)["peers_by_issuer"], json!({"peer": 4}));
+        run_line(cluster, "credential revoke peer-8").expect_success();
+        wait_for_revoked_exit(&cluster.peers()[8]);
+        wait_for_peers(cluster, 8);
+        fs::remove_dir_all(cluster.peers()[8].data_directory()).unwrap();
+        cluster.enroll_peers(&[8], SHORT_LIFETIME).unwrap();
+        cluster.peers()[8].start().unwrap();
+    };
+    let history = record_history_during(&build_run_options(&directory), run_scenario).unwrap();
+    let report = check_history(&history);
+    assert!(report.violations.is_empty() && report.acknowledged_write_count > 0, "{report}");
+}
+
+#[test]
+fn history_of_enrolled_peers_under_random_faults_keeps_every_promise() {
+    let directory = TempDir::with_prefix("heronfs-history-").unwrap();
+    let options =
+        RunOptions { certificate_lifetime: Some(SHORT_LIFETIME), ..build_run_options(&directory) };
+    let report = check_history(&record_history(&options).unwrap());
+    assert!(report.violations.is_empty(), "{report}");
+    assert!(report.acknowledged_write_count > 0 && !report.fault_counts.is_empty(), "{report}");
+}

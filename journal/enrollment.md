@@ -1,0 +1,70 @@
+# Enrollment
+
+Every peer held the fleet key, so the theft of one laptop meant a new key on 4,000 machines. The goal was a certificate for each
+machine, which one command installs, which needs no later attention, and which can be revoked alone.
+
+## Who signs
+
+| option | verdict |
+|---|---|
+| The CA key, on the administrator's machine | It would have to be online for every renewal. |
+| A new intermediate CA with a new DNS name for the role | Release 0.2.0 refuses such a chain, so every old client would fail at the first enrolled holder. |
+| The existing fleet certificate, with the machine's claims in an X.509 extension | Chosen. The chain has the shape that peers always had. An old client sees an ordinary peer of the fleet. |
+
+The claims are the serial number, the name, the host, the zone, the role and the limit on ring positions. They have the encoding of
+messages, so a later release can add a field, and refuses a role that it does not know. This release acts only on the serial and the name.
+
+`Identity` is part of every log entry, so it got no field. A machine's name is `NAME#SERIAL` instead. No credential name has a `#`, so
+the index, a relayed query and every existing revocation check tell the two apart.
+
+## The token
+
+The first sketch sent a secret inside TLS, once the issuer had matched the CA fingerprint in the token. Whoever had a revoked fleet key
+and could intercept a new machine, which knows no revocations, would then have collected a token with hundreds of uses. The token is now an
+Ed25519 seed. The machine signs its own key and profile with it, and the root group stores a hash of the public key. That took the same
+amount of code, and the secret appears in no message, log or index.
+
+The root group keys a machine's record by its peer ID, and spends a use only when it creates one. So a lost reply, a repeated
+`heronfs enroll` and two issuers that handle one machine all spend one use. An issuer first reads the token, so made-up tokens write nothing.
+
+## Revocation without a limit
+
+| option | size after 40,000 enrollments, all revoked | verdict |
+|---|---|---|
+| Names in the existing list | 400 KB or more, sent to every client on every connection (computed) | It only moves the limit. |
+| Entries that expire with the machine's last certificate | Small | Safety would depend on clocks: a peer whose clock is behind accepts the expired certificate after others have dropped the entry. Each renewal would also have to be logged, and a burst needs a limit again. |
+| A 64-bit hash of each key | 320 KB (computed) | Grows 64 times faster than the next option. |
+| One bit for each serial number, permanent | Under 8 KiB (asserted by a unit test) | Chosen. Merging is a bitwise OR, and no clock or expiry is involved. |
+
+A cluster can issue 4,194,303 serials, which is a campus of 4,000 enrolled anew a thousand times, and the set then has under 1 MiB.
+
+The limit of 2,048 remains for the names of credential *files*. Those are created offline and last for years, so they have no serial, and
+an exact set of them grows without bound. Two ways around that were rejected. Dropping a revoked name once its grants are removed would
+readmit an administrator's file of the same name. A Bloom filter of fixed size would refuse an innocent name unless each handshake could ask the root group.
+
+## Renewal
+
+A machine proves its key in the TLS handshake, and the issuer reads its record. The old certificate is not needed, so one path covers an
+ordinary renewal, an expiry after six months, and a revoked fleet credential. A renewal writes nothing.
+
+The first design always required the root group. Enrolled machines can be its voters, so a cluster that had been off for longer than a
+certificate lasts would never have started again. If the root group does not answer, an issuer therefore renews from the old certificate, for
+one day. That is safe because the serial stays the same, and its revocation is permanent.
+
+A machine renews at each start and then daily, by the boot clock. Renewing at a fraction of the remaining validity would never happen on a
+clock that is behind, and would take 60 days to move the machines to a new fleet credential. 4,000 daily renewals are one read of the root group every 16 s (computed).
+
+A fleet peer concludes from a `certificate_revoked` alert that it is revoked, and spreads that. A machine must not: release 0.2.0 sends this
+alert when the *issuing* fleet is revoked, and the machine would revoke itself for good. It asks an issuer instead.
+
+## A replaced credential file
+
+A mount kept its first credential, and failed at that one's expiry although the file had been renewed. The first fix switched to the new
+file's key and closed the open connections. Reading the index showed why that is wrong: it stores pending uploads, locks and the outcomes
+of requests by key, so a retry under the new key could apply a mutation twice, or report an applied one as aborted.
+
+| option | verdict |
+|---|---|
+| Bind all of those to the name instead | Changes stored records, and works only at a new feature level. |
+| Derive a user's key from the CA key and the name | A leaked key would become valid again with each renewal, and existing files have random keys. |
+| Keep the first key, and let the new key sign the first certificate | Chosen. The identity of a process is constant, so nothing above the transport changes. |
