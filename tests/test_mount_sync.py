@@ -119,20 +119,34 @@ def test_removal_fails_a_replacement_that_no_reader_could_see(directory, is_sync
         os.write(descriptor, b"first")
         os.fsync(descriptor)
     directory.write_remote("log", b"remote")
-    os.write(descriptor, b"line")
-    assert (directory / "log").read_bytes() == b"remote"
+    with open(directory / "log", "rb") as reader:
+        os.write(descriptor, b"line")
+        assert reader.read() == b"remote"
     (directory / "log").unlink()
     with expect_errno(errno.ESTALE):
         os.close(descriptor)
 
 
-@pytest.mark.xfail(strict=True, reason="a lookup returns the inode of the current version")
 def test_reader_sees_the_replacement_of_its_mount_after_a_remote_change(directory):
     directory.write_remote("log", b"old")
     with open(directory / "log", "wb", 0) as log:
         directory.write_remote("log", b"remote")
+        assert (directory / "log").read_bytes() == b"remote"
         log.write(b"line")
         assert (directory / "log").read_bytes() == b"line"
+        assert directory.read_remote("log") == b"remote"
+    assert (directory / "log").read_bytes() == directory.read_remote("log") == b"line"
+
+
+def test_edit_fails_before_a_reader_of_its_mount_misses_it(directory):
+    directory.write_remote("file", b"old")
+    descriptor = os.open(directory / "file", os.O_WRONLY)
+    os.write(descriptor, b"e")
+    directory.write_remote("file", b"remote")
+    assert (directory / "file").read_bytes() == b"remote"
+    for call in lambda: os.write(descriptor, b"e"), lambda: os.close(descriptor):
+        with expect_errno(errno.ESTALE):
+            call()
 
 
 def test_lookup_in_an_outage_does_not_fail_an_appender(tmp_path):

@@ -10,9 +10,8 @@ use heronfs_proto::BootTime;
 use heronfs_proto::index::{DIRECTORY_LEASE_DURATION, IndexError};
 
 use super::{FileSystem, RequestedName};
-use crate::draft::DraftKind;
 use crate::errno::{Result, translate_error};
-use crate::inode::{Inode, InodeState};
+use crate::inode::Inode;
 use crate::inode_table::{ALIAS_MARKER, InodeTable, Location, ROOT_INODE};
 use crate::interruption::ChangeTarget;
 use crate::processes::read_ancestry;
@@ -68,7 +67,7 @@ impl FileSystem {
         };
         if let Ok(reply) = result
             && !reply.is_directory()
-            && self.commit_hidden_appends(reply.attributes.ino.0).await
+            && self.commit_hidden_drafts(reply.attributes.ino.0).await
         {
             self.forget_inode(reply.attributes.ino.0, 1);
             result = Box::pin(self.find_inode(&path, &mut lookup, requested.thread_id)).await;
@@ -138,30 +137,6 @@ impl FileSystem {
         if let Some(inode) = inode.filter(|inode| !inode.is_directory()) {
             changes.wait_for_operations(&ChangeTarget::Inode(inode.number)).await;
         }
-    }
-
-    /// Commits the appends to the node of the inode `number` through its other inodes, which a
-    /// replacement has left behind. Returns whether it has tried that.
-    async fn commit_hidden_appends(&self, number: u64) -> bool {
-        let Ok(inode) = self.get_inode(number) else { return false };
-        let has_appends = |state: &InodeState| {
-            !state.is_unlinked
-                && state
-                    .draft
-                    .as_ref()
-                    .is_some_and(|it| it.kind == DraftKind::Append && it.has_writes)
-        };
-        let mut others = self.lock_inodes().list_inodes_of_node(&inode);
-        others.retain(|other| other.number != number && has_appends(&other.lock_state()));
-        // A commit that fails in an outage would fail their writers.
-        if others.is_empty() || !Box::pin(self.is_index_writable(&inode.volume)).await {
-            return false;
-        }
-        for other in &others {
-            // Their writers report a failure.
-            let _ = Box::pin(self.commit_if(other, has_appends)).await;
-        }
-        true
     }
 
     /// Precedes the request that follows the lookups of a system call, and returns the last one.
@@ -288,6 +263,9 @@ impl FileSystem {
         requested_at: BootTime,
         thread_id: u32,
     ) -> InodeAttributes {
+        if let Some(inode) = self.find_replacing_inode(volume, &entry) {
+            return self.publish_inode(&mut self.lock_inodes(), inode, location);
+        }
         let mut replaced_number = None;
         loop {
             let inode = {

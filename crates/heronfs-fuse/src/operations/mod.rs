@@ -6,6 +6,7 @@ mod close;
 mod commit;
 mod directory;
 mod exited_processes;
+mod hidden_drafts;
 mod locks;
 mod lookup;
 mod moved_directories;
