@@ -167,13 +167,26 @@ def test_write_that_must_not_append_is_refused(directory):
     assert directory.read_remote("file") == b"0123"
 
 
-@pytest.mark.xfail(strict=True, reason="a request of the kernel has at most 256 buffers or pages")
-def test_synchronous_append_of_many_buffers_is_one_version(directory):
-    directory.write_remote("log", b"")
-    descriptor = os.open(directory / "log", os.O_WRONLY | os.O_APPEND | os.O_DSYNC)
-    os.writev(descriptor, [b"a"] * 300)
-    os.close(descriptor)
-    assert directory.list_version_sizes("log") == [300, 0]
+@pytest.mark.parametrize(
+    ("open_flag", "call_flag"),
+    [
+        (os.O_DSYNC, 0),
+        pytest.param(
+            0,
+            os.RWF_DSYNC,
+            marks=pytest.mark.xfail(strict=True, reason="a direct request has at most 256 buffers"),
+        ),
+    ],
+    ids=["O_DSYNC", "RWF_DSYNC"],
+)
+def test_synchronous_append_of_many_buffers_is_one_version(
+    directory, second_directory, open_flag, call_flag
+):
+    directory.write_remote("log", b"a")
+    with open(os.open(directory / "log", os.O_WRONLY | os.O_APPEND | open_flag), "wb") as file:
+        os.pwritev(file.fileno(), [b"a" * 20] * 300, -1, call_flag)
+        assert (second_directory / "log").stat().st_size == 6001
+    assert directory.list_version_sizes("log") == [6001, 1]
 
 
 def test_write_that_must_not_append_is_not_appended_after_a_truncation(directory):

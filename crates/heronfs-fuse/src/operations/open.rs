@@ -203,8 +203,9 @@ impl FileSystem {
         }
         let (is_readable, is_writer) = (!flags.contains(OFlags::WRONLY), is_writing(flags));
         let is_synchronous = flags.intersects(OFlags::SYNC);
-        // The page cache would split an append at a page boundary.
-        let is_direct = flags.contains(OFlags::WRONLY | OFlags::APPEND);
+        // The page cache would split an append at a page boundary. A synchronous one needs it, because
+        // only there an `fsync` shows the end of the system call.
+        let is_direct = flags.contains(OFlags::WRONLY | OFlags::APPEND) && !is_synchronous;
         let handle = Handle {
             opener_id: thread_id,
             process_id,
