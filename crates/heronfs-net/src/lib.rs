@@ -44,8 +44,8 @@ pub use credential::{Credential, CredentialError, EXPIRY_WARNING_PERIOD, write_p
 pub use credential_check::CredentialCheck;
 pub use descriptors::prepare_descriptor_table;
 pub use enrollment::{
-    Applicant, EnrollmentError, InvalidToken, IssuedCredential, MachineRegistry, RegistryError,
-    Token,
+    Applicant, EnrollmentError, InvalidToken, IssuedCredential, MAX_ENROLLMENT_MESSAGE_BYTES,
+    MAX_ENROLLMENT_SESSIONS, MachineRegistry, RegistryError, Token,
 };
 pub use host_socket::{HostConnection, HostDial, HostListener, HostService, get_host_id};
 pub use listener::{

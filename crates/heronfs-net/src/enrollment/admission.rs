@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 /// The limit on concurrent sessions. A further connection is closed before any cryptography.
-const MAX_SESSION_COUNT: usize = 32;
+pub const MAX_ENROLLMENT_SESSIONS: usize = 32;
 /// The same for one source address, so that one host cannot exclude the others.
 const MAX_SESSIONS_PER_SOURCE: usize = 4;
 /// A session counts for at least this long, which limits the rate to 320 a second, and 40 for a source.
@@ -21,7 +21,7 @@ struct Session {
 
 /// The sessions that count against the limits.
 #[derive(Default)]
-pub(super) struct Admission(Mutex<[Option<Session>; MAX_SESSION_COUNT]>);
+pub(super) struct Admission(Mutex<[Option<Session>; MAX_ENROLLMENT_SESSIONS]>);
 
 /// Ends its session when it is dropped.
 pub(super) struct SessionPermit<'a> {
@@ -67,7 +67,7 @@ mod tests {
         let mut permits = Vec::from_iter([0; 100].into_iter().filter_map(admit));
         assert_eq!(permits.len(), MAX_SESSIONS_PER_SOURCE);
         permits.extend((1..100).filter_map(admit));
-        assert_eq!(permits.len(), MAX_SESSION_COUNT);
+        assert_eq!(permits.len(), MAX_ENROLLMENT_SESSIONS);
         assert!(admission.admit_session(now + Duration::from_secs(1), get_source(200)).is_none());
     }
 

@@ -12,8 +12,10 @@ mod protocol;
 mod renewal;
 mod token;
 
+pub use self::admission::MAX_ENROLLMENT_SESSIONS;
 pub use self::applicant::{Applicant, EnrollmentError, IssuedCredential};
 pub(crate) use self::issuer::{Issuer, build_enrollment_alpn};
 pub use self::issuer::{MachineRegistry, RegistryError};
+pub use self::protocol::MAX_ENROLLMENT_MESSAGE_BYTES;
 pub(crate) use self::token::ClusterFingerprint;
 pub use self::token::{InvalidToken, Token};

@@ -13,7 +13,7 @@ use super::token::Application;
 use crate::tls::TlsStream;
 
 /// The longest request or reply.
-pub(super) const MAX_MESSAGE_BYTES: usize = 4096;
+pub const MAX_ENROLLMENT_MESSAGE_BYTES: usize = 4096;
 /// The time for one connection, at both ends. It covers the issuer's calls to the root group.
 pub(super) const SESSION_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -47,7 +47,7 @@ pub(super) fn send_message(stream: &mut TlsStream, message: &impl Serialize) {
 }
 
 pub(super) async fn receive_message<T: DeserializeOwned>(stream: &mut TlsStream) -> io::Result<T> {
-    let mut buffer = vec![0; MAX_MESSAGE_BYTES + 1];
+    let mut buffer = vec![0; MAX_ENROLLMENT_MESSAGE_BYTES + 1];
     let mut output = ReadBuf::new(&mut buffer);
     while let remaining_bytes @ 1.. = output.remaining() {
         poll_fn(|context| stream.poll_read(context, &mut output, false)).await?;
@@ -55,7 +55,7 @@ pub(super) async fn receive_message<T: DeserializeOwned>(stream: &mut TlsStream)
             return codec::decode_message(output.filled()).map_err(io::Error::other);
         }
     }
-    Err(io::Error::other(format!("the message exceeds {MAX_MESSAGE_BYTES} bytes")))
+    Err(io::Error::other(format!("the message exceeds {MAX_ENROLLMENT_MESSAGE_BYTES} bytes")))
 }
 
 #[cfg(test)]
