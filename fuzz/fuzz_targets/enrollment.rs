@@ -109,7 +109,10 @@ fn create_connector(credential: &Credential) -> TlsConnector {
     let key = PrivatePkcs8KeyDer::from(blocks[0].contents());
     let key = rustls::crypto::aws_lc_rs::sign::any_eddsa_type(&key).unwrap();
     let key = CertifiedKey::new(vec![blocks[1].contents().to_vec().into()], key);
-    let mut config = ClientConfig::builder()
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let mut config = ClientConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()
+        .unwrap()
         .dangerous()
         .with_custom_certificate_verifier(Arc::new(AnyServerVerifier))
         .with_client_cert_resolver(Arc::new(SingleCertAndKey::from(key)));
