@@ -6,6 +6,7 @@
 mod adapter;
 mod buckets;
 mod checksum;
+mod chunk_budget;
 mod conditional_write;
 mod conditions;
 mod connections;

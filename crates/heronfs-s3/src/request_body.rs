@@ -1,55 +1,38 @@
 //! Request bodies: their bounds, and their transfer into an upload.
 
-use std::io;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
-
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt};
 use heronfs_client::{Client, StoredContent};
 use heronfs_proto::path::Name;
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::{Body as _, Frame, Incoming};
 use s3s::dto::{Checksum, StreamingBlob};
 use s3s::{Body, HttpRequest, S3Error, S3Request, S3Result, StdError, s3_error};
-use tokio::time::timeout;
 
 use crate::checksum::{ContentHasher, Digests, verify_checksums};
+use crate::chunk_budget::{BUDGET_TIMEOUT_MESSAGE, ChunkBudget, UndecodedBytes};
 use crate::error::convert_error;
 use crate::guard::get_header;
-use crate::server::{IDLE_TIMEOUT, MAX_XML_BYTES};
+use crate::server::MAX_XML_BYTES;
 
-/// The largest chunk of an aws-chunked body. `s3s` buffers each chunk whole, without a bound.
-const MAX_UNDECODED_BYTES: usize = 128 << 20;
+const DECODED_LENGTH_HEADER: &str = "x-amz-decoded-content-length";
 
-/// The bytes that were received since the handler last got decoded data.
-#[derive(Clone, Default)]
-struct UndecodedBytes(Arc<AtomicUsize>);
-
-/// Makes the body of `request` fail if it stalls or exceeds [`MAX_UNDECODED_BYTES`].
-pub(crate) fn limit_body(mut request: hyper::Request<Incoming>) -> HttpRequest {
+/// Applies [`ChunkBudget::limit_stream`] to the body of `request`.
+pub(crate) fn limit_body(
+    mut request: hyper::Request<Incoming>,
+    budget: ChunkBudget,
+) -> HttpRequest {
     if request.body().is_end_stream() {
         return request.map(|_| Body::empty());
     }
+    let parse_length = |name| get_header(request.headers(), name)?.parse().ok();
+    let declared_length = parse_length("content-length").or(parse_length(DECODED_LENGTH_HEADER));
     let undecoded_bytes = UndecodedBytes::default();
     request.extensions_mut().insert(undecoded_bytes.clone());
     request.map(|body| {
-        let frames = stream::try_unfold(
-            (body.into_data_stream(), undecoded_bytes),
-            async |(mut body, undecoded_bytes)| {
-                let Some(data) = timeout(IDLE_TIMEOUT, body.try_next()).await?? else {
-                    return Ok::<_, StdError>(None);
-                };
-                if undecoded_bytes.0.fetch_add(data.len(), Ordering::Relaxed) > MAX_UNDECODED_BYTES
-                {
-                    return Err(io::Error::other(format!(
-                        "an aws-chunked chunk exceeds {MAX_UNDECODED_BYTES} bytes"
-                    ))
-                    .into());
-                }
-                Ok(Some((Frame::data(data), (body, undecoded_bytes))))
-            },
-        );
+        let body = body.into_data_stream().err_into();
+        let frames =
+            budget.limit_stream(body, declared_length, undecoded_bytes).map_ok(Frame::data);
         Body::http_body_unsync(StreamBody::new(frames.fuse()))
     })
 }
@@ -61,6 +44,8 @@ fn convert_body_error(error: StdError) -> S3Error {
         s3_error!(BadDigest, "x-amz-content-sha256 does not match the body")
     } else if text.contains("SignatureMismatch") {
         s3_error!(SignatureDoesNotMatch, "the signature of a chunk does not match")
+    } else if text.contains(BUDGET_TIMEOUT_MESSAGE) {
+        s3_error!(SlowDown, "{BUDGET_TIMEOUT_MESSAGE}")
     } else {
         s3_error!(IncompleteBody, "cannot read the request body: {text}")
     }
@@ -76,7 +61,7 @@ pub(crate) async fn store_body<Input: Sync>(
 ) -> S3Result<(StoredContent, Checksum)> {
     let headers = &request.headers;
     let is_chunked = request.trailing_headers.is_some();
-    let length_header = if is_chunked { "x-amz-decoded-content-length" } else { "content-length" };
+    let length_header = if is_chunked { DECODED_LENGTH_HEADER } else { "content-length" };
     let expected_length: u64 = get_header(headers, length_header)
         .and_then(|text| text.parse().ok())
         .ok_or_else(|| s3_error!(MissingContentLength, "the header {length_header} is required"))?;
@@ -89,7 +74,7 @@ pub(crate) async fn store_body<Input: Sync>(
         && let Some(data) = body.try_next().await.map_err(convert_body_error)?
     {
         if let Some(undecoded_bytes) = request.extensions.get::<UndecodedBytes>() {
-            undecoded_bytes.0.store(0, Ordering::Relaxed);
+            undecoded_bytes.reset_count();
         }
         length += data.len() as u64;
         hasher.update(data.clone()).await?;

@@ -25,6 +25,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 use crate::adapter::Adapter;
+use crate::chunk_budget::ChunkBudget;
 use crate::connections::{Connections, WriteStall};
 use crate::features::FeatureCheck;
 use crate::gateway::Gateway;
@@ -92,6 +93,7 @@ fn configure_socket(stream: &TcpStream, send_timeout: Duration) -> std::io::Resu
 pub struct Server {
     service: S3Service,
     tls_acceptor: Option<TlsAcceptor>,
+    chunk_budget: ChunkBudget,
     shutdown: CancellationToken,
 }
 
@@ -112,7 +114,8 @@ impl Server {
         operations.set_access(FeatureCheck);
         authentication.set_route(Adapter { operations: operations.build() });
         let tls_acceptor = tls_config.map(|config| TlsAcceptor::from(Arc::new(config)));
-        Self { service: authentication.build(), tls_acceptor, shutdown: CancellationToken::new() }
+        let (chunk_budget, shutdown) = (ChunkBudget::new(), CancellationToken::new());
+        Self { service: authentication.build(), tls_acceptor, chunk_budget, shutdown }
     }
 
     /// Serves the connections of `listener` until `shutdown` completes.
@@ -208,7 +211,10 @@ impl Server {
         let has_body = !request.body().is_end_stream();
         let mut response =
             match guard::check_request(request.method(), request.uri(), request.headers()) {
-                Ok(()) => self.service.call(request_body::limit_body(request)).await?,
+                Ok(()) => {
+                    let request = request_body::limit_body(request, self.chunk_budget.clone());
+                    self.service.call(request).await?
+                }
                 Err(refusal) => error::build_response(refusal)?,
             };
         // hyper sends "100 Continue" only when a body is read. After a final status in its place,
