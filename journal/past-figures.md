@@ -364,3 +364,221 @@ processor, so the two sets do not show the effect of the code. They are of 333d0
 | Small files read a second | **639** | 659 | 948 |
 | Entries listed with `stat` a second | **26,451** | 33,962 | 42,068 |
 | Files deleted a second | 357 | 346 | 2,365 |
+
+# Figures of feature level 1
+
+This is `docs/performance.md` of release 0.2.0, with its own figures beside those of level 1.
+
+*Slowdown* is the time of a read, from process start to exit, divided by the time that the reader's link needs for the
+bytes. A failed read counts as infinite; none failed in the runs below. Every byte is checked, and readers have a user's
+credential. A read is below 1 if its host stores or caches part of the file. **Bold** marks a missed goal.
+
+Figures are measured unless marked simulated, and each run is listed. The machine is an idle 32-vCPU AMD EPYC guest unless
+noted. "Loaded" is such a guest with a load average of 10 to 400, which makes times worse and leaves counts unaffected.
+
+**No physical spinning disk was measured.** A "limited disk" is a cgroup limit of about 150 IOPS and 150 MiB/s for each Gbit/s
+of the link, with a cold page cache. It has no seek distance, and reads and writes have separate budgets. Other disks are tmpfs.
+
+Figures marked 0.2.0 are of commit 8f525b0 for the reads of `disks`, of a8280dd for its repair and memory, and otherwise of 60cc958; [journal/costs-of-fixes.md](costs-of-fixes.md) has their runs, and those of locks. All others
+were measured on release 0.1.0 at feature level 1. A row or column named "release 0.1.0" is the first release, at wire protocol 4.
+
+Only the read figures of 0.2.0 and those marked † were measured with the scheduler's [deadlines of chunks](../docs/architecture/reads.md#blocks).
+
+## Separate hosts (level 1)
+
+Single-core virtual machines with 4 peers and one limited disk each. Half of the hosts read files of 1 to 2 GB with Zipf popularity,
+beside writers: `scripts/run-host` in [benchmarks.md](../docs/benchmarks.md). Traffic passes through tunnels that use the machine's core, and
+processors differ by up to a factor of 2. The goal is a p99 of 1.15. This table was measured without the scheduler's
+[rules for the end of a stream](../docs/architecture/reads.md#the-end-of-a-stream), `MIN_SHARING_READERS` and loads from a cache's disk.
+
+| hosts | phase | reads | p50 | p99 | bytes from holders | one plain TCP flow meanwhile: p50, p99 |
+|---|---|---|---|---|---|---|
+| 1,000 at 120 Mbit/s, cache scaled to the 600 GB dataset | A fifth power off in 10 minutes | 3,192 | 1.06 | **1.19** | 75% | 1.35, 2.24 |
+| 1,000, of which 800 are on | 300 readers start one file | 300 | 1.13 | **1.1503** | | |
+| 200 at 130 Mbit/s, default cache | A fifth power off in 3 minutes | 244 | 1.05 | 1.12 | 69% | 1.35, 1.62 |
+| 200 | 100 readers start one file | 100 | 1.06 | 1.09 | | |
+
+The p99 is the same over the reads that got under 10% of their bytes from their own host. On 1,000 hosts no promise was violated,
+and every chunk had 3 to 6 copies within 220 s. Disks and cores were not saturated; 107 of 120 slow reads ran on hosts that were sending
+at least 80 Mbit/s.
+
+40 four-core hosts at 1 Gbit/s with one peer each, files of 1 GiB: `scripts/run-host run-table`. Cells are the median p50, and the slowest read of
+each run. About 13% of the bytes are on the reader's own disk. The disks' roofline is 50 Gbit/s. Release 0.1.0 ran on another 40 such hosts.
+
+| readers | default | `cache-size = 0` | release 0.1.0 |
+|---|---|---|---|
+| 4 | 0.95 / 1.13, 1.05, 1.08 | 0.95 / 1.02, 1.02, 1.01 | 0.93 / 0.97, 0.98 |
+| 10 | 0.94 / 1.05, 1.05, 1.08 | 0.93 / 1.03, 1.00, 1.05 | 1.12 / 1.21, 1.21 |
+| 10, through a shutdown | 0.93 / 1.04, 1.08, 1.08 | 0.93 / **1.19**, 1.11, 1.06 | 1.13 / 1.25, 1.26 |
+| 20 | 0.93 / 1.04, 1.09, 1.05 | 0.95 / **1.16**, 1.07, 1.09 | 1.76 / 1.92, 1.96 |
+| 40 | 1.09 / 1.26, 1.70, 1.25 | 1.09 / 1.48, 1.34, 1.29 | 3.78 / 4.14, 4.10 |
+| 20 on one file | 1.01 / 1.13, 1.12, **1.17** | 1.01 / **1.19**, **1.27**, 1.11 | 1.08 / 1.13, 1.11 |
+| Total of 40 readers, Gbit/s | 37.1, 36.5, 36.8 | 36.5, 36.6, 36.8 | 11.4, 11.7 |
+
+## The testbed (level 1)
+
+`testbed/run testbed/workloads/NAME.toml --system heronfs --seed N --settle-timeout-s 0`. It sets `cache-size = 0` unless `TESTBED_WARM_CACHE=1`.
+[journal/other-systems.md](other-systems.md) has libtorrent, MooseFS and SeaweedFS on tmpfs.
+
+In `disks`, 30 of 60 hosts read limited disks through a shutdown, here for 75 s. The goal is a p99 of 1.15. Three figures are seeds 1 to 3.
+With 0.2.0 and default settings (`TESTBED_WARM_CACHE=1`, `--set duration_s=75`), the p50 is 1.03, 1.03 and 1.04.
+
+| `disks` | p99 | MB/s | disk bytes for each byte | bytes from the reader's host |
+|---|---|---|---|---|
+| Default settings, 0.2.0 | 1.09, 1.10, 1.09 | 700 to 711 | 1.12 | 5% to 8% |
+| Default settings, through the mount † | 1.13 | 694 | 1.11 | 7% |
+| `cache-size = 0` | 1.07, 1.07, 1.07 | 699 to 705 | 1.07 | 4% to 6% |
+| Release 0.1.0 | 10.4, 13.0, 8.6 | 206 to 230 | 1.61 to 1.66 | 6% to 8% |
+| libtorrent | 7.3 | 274 | 1.73 | 7% |
+| MooseFS | 11.0 | 260 | 2.30 | 4% |
+
+With 0.2.0 and `--set duration_s=95`, every chunk had 3 copies 2 to 7 s after the last departure. Few chunks needed repair; on a busy link a segment can take 2 minutes.
+
+| workload | goal | p99 | other figures |
+|---|---|---|---|
+| `disks_flash`: 40 readers of one cold file | 1.15 | 1.09 | With the default cache †: 1.11; loaded, **1.16**, 1.11, **1.22** and 1.07 |
+| `disks_owners`: a fifth of the disks are saturated, and one stalls | 1.25 | 1.04 | Each owner keeps 92% or more. With the default cache (loaded): 1.08, and 81% |
+| `night`, on tmpfs | 1.15 | 1.03 | Release 0.1.0: 1.03, with 6% less CPU time |
+| `steady`, on tmpfs | 1.15 | 1.03 | Release 0.1.0: 1.04 |
+| `flash`, on tmpfs | 1.15 | 1.03 | Release 0.1.0: 1.03 |
+| `dusk`: files of 48 to 80 MiB through a shutdown, on tmpfs | 1.15 | 1.08 | |
+| `gigabit`, on tmpfs | 1.15 | 1.05 | |
+
+`testbed/sweep testbed/workloads/disks.toml 3 15 30 45 60 --duration-s 20`, without faults. The links allow 1,430 MB/s. The disks allow
+1,890 MB/s at 4 requests for each chunk, and 1,130 to 1,260 with buffered reads.
+
+![The p99 slowdown and the throughput against the share of hosts that read](../docs/images/disk-load.png)
+
+## The host cache (level 1)
+
+`testbed/benchmark-cache passes|jobs|zone`, loaded, with a file of 1 GiB at 400 Mbit/s; ranges of three runs. Byte ratios include 4.6% of headers.
+
+| figure | goal | heronfs | release 0.1.0 | `rclone mount` |
+|---|---|---|---|---|
+| Bytes received for each unique byte, 3 passes through the mount | 1.05 | 1.052 | 3.15 | 1.046 |
+| The same for 8 jobs on one host | 1.1 | 1.052 | 2.9 | 1.046 |
+| A zone's uplink, 40 jobs on 96 MiB, for each unique byte † | 1.2 | 1.17 (two runs) | 42.3 | |
+| Second pass, s | local: 0.50 to 0.64 | **0.76 to 1.14** | 22.6 | 1.9 to 3.3 |
+| Third pass, s | local | 0.51 to 0.59 | 22.6 | 2.0 to 3.2 |
+| Shuffled 256 KiB reads, s | twice 0.19 to 0.35 | 0.11 to 0.20 | 22 | 2.9 to 4.1 |
+| Second epoch of a mapping, s | twice 0.45 to 0.57 | 0.42 to 0.55 | 22.9 | 2.2 to 3.8 |
+| A cached pass to `/dev/null` through the mount, GB/s | 2 | 6.2 to 9.1 | 0.05 | 0.3 to 0.6 |
+| The same through `cat` | 2 | 3.1, 2.4, **1.6** | | |
+
+With `TESTBED_WARM_CACHE=1`:
+
+| workload | goal | result |
+|---|---|---|
+| `skew`: each host's first read of a file; all reads, 70% from the reader's host | 1.15 | p99 1.13; p50 0.26. Loaded †: 1.10; 0.31 |
+| `crowd_idle`: 300 readers among 600 peers, which saturate the machine's processors | 1.15 | p50 1.31, 1.19; p99 **1.36**, **1.21**. In the first run some readers started 34 s late. |
+| `reuse` | 800 MB/s | 841. Loaded †: 816 |
+| `zones`: 24 readers of one file behind 4 uplinks of two links each (loaded) † | | p50 1.06, p99 1.22 |
+| `once`, with and without the cache (loaded) | within 3% | p99 1.08 and 1.09; 447 and 442 MB/s; 8% and 12% from the reader's host; 71% more CPU time |
+
+## The index (level 1)
+
+`heronfs-bench index --chunk-size 64KiB ARGUMENTS`, in a network namespace. `$P` is `--peers 9 --peer-cores $(seq -s, 0 17) --cores-per-peer 2`.
+Three runs each. Release 0.1.0, and the two rows in which the leader is lost, ran on a loaded machine.
+
+| figure | arguments | result | release 0.1.0 |
+|---|---|---|---|
+| Opens a second, of 10,000 files from 1,000 connections | `$P --files 10000 -- --clients 1000 --threads 14 --phases closed2:8s` | 161,000, 153,000, 134,000 | 17,000 to 22,000 |
+| 10,000 clients open one file and lose the leader | `$P --processes 10 --stop-leader-after 4200ms -- --clients 1000 --phases hold:16s` | No failure; slowest open 0.37 s | 840 to 4,913 failures |
+| A burst of 10 times the capacity | `--peers 9 --peer-cores 17 -- --clients 300 --threads 12 --phases 1000:2s,closed2:3s,210000:1s,1000:14s` | No failure and no election. The backlog drains at 94%, **79%** and **88%** of its best second. | 224,000 failures (two runs) |
+| 3,000 processes against one core | `--peers 30 --peer-cores 20 --jobs 3000` | No failure; a mean of 3.6 to 3.7 connections each, and at most 5, **6**, 5 | 1,314 to 2,501 failures |
+| Stall after the loss of the leader | `$P --stop-leader-after 3s -- --clients 100 --threads 2 --phases 1000:6s` | 0.61 to 0.62 s | 0.66 to 0.73 s |
+
+With fsyncs of 50 to 500 ms (`tests/benchmark_index_disks.py`), 100 volumes on 9 peers are readable 4.4 to 4.8 s after all peers are
+killed, and 30 busy volumes fail none of 1,064 writes. With the chunks of 500,000 files, which have no names in the index, a control
+thread's slowest reply takes 31 to 35 ms (`TMPDIR=/dev/shm heronfs-bench control-stall`).
+
+| remote reads as a process, on the testbed | goal | heronfs | release 0.1.0 |
+|---|---|---|---|
+| `short_ranges`: p50 of 256 KiB over its link time at 150 Mbit/s | 2 | 1.92, 1.83, 1.80 | 1.96, 1.96, 1.85 |
+| Its p99, ms | no loss | 43, 41, 42 | 40, 42, 41 |
+| `small_files`: time over that of MooseFS | 0.5 | **0.92, 0.92, 0.88** | 0.93, 1.10, 1.02 |
+
+## One client on loopback (level 1)
+
+`TMPDIR=/dev/shm heronfs-bench loopback --peers 8 --size 2GiB`, medians of three alternating runs. `put` reads a file on tmpfs twice, to detect a
+writer with a shared mapping. The guest of this section's tables shared a busy host: another guest gave feature level 1 up to twice the rates.
+
+| figure | 0.2.0 | feature level 1 |
+|---|---|---|
+| `cat` to `/dev/null`, GB/s | 2.9 | 3.2 |
+| Core-seconds per GB: reader; holders | 1.44; 1.36 | 1.36; 1.23 |
+| First byte after process start, ms | 13.5 | 12.5 |
+| 256 KiB range: library; process, ms | **1.95**; 13.7 | 1.66; 12.9 |
+| `put`, 6 copies: from a pipe; from a file, GB/s | **0.59**; **0.50** | 0.61; 0.50 |
+| One 16 KiB file through the library: write; read, ms | 5.4; 2.3 | 5.3; 2.2 |
+| `put -r`; `get -r` of 10,000 files of 16 KiB, s | **3.6**; **3.2** | 3.2; 3.2 |
+
+`TESTBED_COPY_COUNT=6 testbed/benchmark-mount --system heronfs_mount`, medians of three alternating runs, which differ by up to a factor of 1.7.
+MooseFS ran on another guest, loaded. An edit uploads its whole 64 KiB block, so that no reader can fetch the bytes that it overwrote. Each directory
+of a path costs a request to the daemon, so that no call follows an outdated name.
+
+| through the mount | 0.2.0 | feature level 1 | MooseFS |
+|---|---|---|---|
+| Sequential write, MB/s | 373 | 438 | 315 |
+| Sequential read, MB/s | **791** | 774 | 640 |
+| Mapped read, MB/s | 943 | 1,044 | 696 |
+| 4 KiB random reads a second | 1,611 | 1,711 | 2,449 |
+| 4 KiB random writes a second | **3,952** | 4,317 | 6,723 |
+| Small files created a second | **111** | 119 | 179 |
+| Small files read a second | **345** | 344 | 948 |
+| Entries listed with `stat` a second | **6,916** | 7,354 | 42,068 |
+| Files deleted a second | **184** | 193 | 2,365 |
+
+Beside 4,000 idle descriptors, a mount on loopback reads 1,865 to 2,334 MiB/s, and release 0.1.0 reads 28 to 33.
+
+## Writes (level 1)
+
+`testbed/transfers`, loaded, on limited disks. The slowdown is the slowest writer's, against the slower of link and disk.
+
+| arguments | slowdown |
+|---|---|
+| `put --disk-rate 150 --link-mbit 1000 --size-mib 1024` | 1.02, 1.02 |
+| `put --disk-rate 30 --size-mib 384` | 1.04, 1.04 |
+| `put-concurrent --disk-rate 30 --peer-count 60` | 1.08, 1.11, 1.13 |
+
+## A night at campus scale (level 1)
+
+Simulated: 4,000 peers, 60 TB and 2,000 jobs, with reads and repair sharing each spinning disk. 800 peers leave silently in 600 s.
+8 jobs run the real scheduler, and the others move whole chunks through the real holder and disk queue. There are no caches:
+`heronfs-sim campus --readers 2000 --measured-readers 8 --seeds 4 night --no-morning --quiet-seconds 0`.
+
+| figure, 4 nights | result |
+|---|---|
+| p50, p99 and slowest of 1,160 reads | 1.00, 1.08, 1.13 |
+| The p99 of each night | 1.09, 1.08, 1.08, 1.08 |
+| Chunks lost | 0 |
+| Files unreadable at any time | 0; estimated 0.2 a night |
+| End of repair after the last departure | 125 to 195 s |
+
+The naive rule (whoever sees a shortage pulls, whoever sees a surplus drops) leaves 1,665 files unreadable and loses 388 chunks, against
+none. That is one seed, with 300 jobs and without disk limits:
+
+![Copy counts and repair traffic over a night and a morning](../docs/images/night-and-morning.png)
+
+```sh
+cargo build --release -p heronfs-sim --features naive-policy
+target/release/heronfs-sim campus --timeline default.csv night --quiet-seconds 0
+target/release/heronfs-sim campus --timeline naive.csv --policy naive night --quiet-seconds 0
+python3 harness/heronfs-sim/scripts/plot_night.py default.csv naive.csv docs/images/night-and-morning.png   # needs matplotlib
+```
+
+## An idle peer (level 1)
+
+The goal is 20 MiB resident. 3 s after the preload, the largest peer of 0.2.0 had 16.3 to 16.5 MiB in `disks`.
+At feature level 1 it has 14 to 17 MiB in the testbed's workloads with large files, and **24** in `reuse`.
+A voter also caches up to 32 MiB of its index: in `small_files` the largest peer has **29 to 31** MiB.
+
+## Faults (level 1)
+
+| check | command | result |
+|---|---|---|
+| The mount against a local directory | `python3 -m differential --sequences 10000` in `tests/` | No difference; 34,731 acknowledgements checked on a second mount. Release 0.1.0 fails 128 of 200. |
+| Power cuts on 10 hosts | `scripts/run-host`, `write-until-cut` and `verify-cuts` | 2 cuts of all hosts. All 1,261 acknowledged files were intact, 587 of them written on a mount. |
+| Random faults (simulated) | `heronfs-sim --count 3000` | No safety check failed. In 5 seeds a small index stayed unavailable, which the [known issues](../docs/known-issues.md) list. |
+| Independent check by a model, loaded | `tests/audit` ([guarantees.md](../docs/guarantees.md)) | No violation in 137,615 operations and 228 faults. |
+| Removed safety mechanisms | `tests/check_mutations.py` | A test fails for each. |
