@@ -136,7 +136,7 @@ pub async fn serve_mount(
     // and the runtime would wait for that.
     let (end_sender, session_end) = oneshot::channel();
     std::thread::Builder::new().spawn(move || end_sender.send(session.run()).is_ok())?;
-    on_ready();
+    let probe = async { file_system.probe_kernel().await.map(|()| on_ready()) };
     let shutdown = async {
         shutdown.await;
         file_system.write_back_all_pages().await;
@@ -149,6 +149,7 @@ pub async fn serve_mount(
             return result;
         }
         result = supervision => result,
+        Err(error) = probe => Err(error),
         () = shutdown => Ok(()),
     };
     // After a lazy unmount, the path can lead to the mount of another daemon.

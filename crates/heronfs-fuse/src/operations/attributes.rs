@@ -239,7 +239,7 @@ impl FileSystem {
         InodeAttributes { attributes, timeout: Duration::ZERO, name_timeout: Duration::ZERO }
     }
 
-    fn build_root_attributes(&self) -> FileAttr {
+    pub(super) fn build_root_attributes(&self) -> FileAttr {
         FileAttr {
             ino: INodeNo(ROOT_INODE),
             size: 0,

@@ -7,6 +7,7 @@ mod commit;
 mod directory;
 mod exited_processes;
 mod hidden_drafts;
+mod kernel_probe;
 mod locks;
 mod lookup;
 mod moved_directories;

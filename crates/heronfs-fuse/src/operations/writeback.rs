@@ -140,11 +140,14 @@ impl FileSystem {
         is_success
     }
 
-    /// Answers the lookup of `requested` if it is the name of a writeback.
+    /// Answers the lookup of `requested` if it is the name of a writeback, or that of the probe.
     pub(crate) async fn look_up_writeback(
         &self,
         requested: &RequestedName,
     ) -> Option<InodeAttributes> {
+        if let Some(attributes) = self.look_up_probe(requested) {
+            return Some(attributes);
+        }
         let name = requested.name.to_str().filter(|_| requested.parent == ROOT_INODE)?;
         let id = name.strip_prefix(NAME_PREFIX)?.parse().ok()?;
         let inode = {

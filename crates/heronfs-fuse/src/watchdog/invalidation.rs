@@ -106,7 +106,7 @@ impl Invalidator {
     /// Only a store raises the length. The kernel sets it before it copies the
     /// byte, so that is given an unreadable address, and the call fails with `EFAULT`. A real byte
     /// could overwrite a later change, and would have to be fetched first.
-    fn store_last_byte(&self, inode_number: u64, length: u64) {
+    pub(super) fn store_last_byte(&self, inode_number: u64, length: u64) {
         let mut body = [inode_number, length - 1].map(u64::to_ne_bytes).concat();
         body.extend([1_u32, 0].map(u32::to_ne_bytes).concat());
         let mut message = encode_message(FUSE_NOTIFY_STORE, 0, &[&body[..], &[0]].concat());

@@ -33,6 +33,8 @@ pub(crate) enum Task {
     DropUnlockedPage { inode_number: u64, offset: u64 },
     /// Makes the kernel's length at least `length`, which is not 0. It waits for no page.
     RaiseLength { inode_number: u64, length: u64 },
+    /// Succeeds if `RaiseLength` has that effect on the empty file `path`, which is `inode_number`.
+    ProbeRaiseLength { inode_number: u64, path: OsString },
     /// Makes the kernel fetch the attributes of an inode that `process_id` has open.
     RefreshAttributes { inode_number: u64, process_id: u32 },
     /// Makes the kernel fetch the attributes of the file `path`.

@@ -3,13 +3,14 @@
 //! The daemon cannot make them itself: if it were killed, its thread would wait for its own reply.
 
 use std::fs::File;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::path::Path;
 use std::time::Duration;
 
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxFlags, openat2, statx};
 use rustix::io::Errno;
 
+use crate::kernel_cache::ALL_PAGES;
 use crate::open_inodes::iter_descriptors;
 
 /// The kernel discards attributes that another reply has overtaken, and moves no directory while
@@ -74,9 +75,21 @@ pub(super) fn look_up_directory(path: &Path) -> bool {
     false
 }
 
+/// Returns whether `raise_length` gives the file `path` the length that it is called with.
+pub(super) fn probe_length_change(path: &Path, raise_length: impl FnOnce(u64)) -> bool {
+    let flags = OFlags::PATH | OFlags::CLOEXEC;
+    let Ok(file) = rustix::fs::open(path, flags, Mode::empty()) else { return false };
+    // It is the largest length that the mount sets.
+    raise_length(ALL_PAGES.end);
+    has_cached_length(file, ALL_PAGES.end)
+}
+
 /// Returns whether the kernel's own length of the file `path` is `length`.
 pub(super) fn has_length(path: &Path, length: u64) -> bool {
-    let Ok(file) = File::open(path) else { return false };
+    File::open(path).is_ok_and(|file| has_cached_length(file, length))
+}
+
+fn has_cached_length(file: impl AsFd, length: u64) -> bool {
     let flags = AtFlags::STATX_DONT_SYNC | AtFlags::EMPTY_PATH;
     statx(file, "", flags, StatxFlags::SIZE).is_ok_and(|attributes| attributes.stx_size == length)
 }

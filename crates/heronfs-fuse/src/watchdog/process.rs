@@ -16,7 +16,8 @@ use rustix::time::{
 
 use super::invalidation::Invalidator;
 use super::probes::{
-    has_length, look_up_directory, refresh_attributes, refresh_file_attributes, write_back_pages,
+    has_length, look_up_directory, probe_length_change, refresh_attributes,
+    refresh_file_attributes, write_back_pages,
 };
 use super::{GENERATION_VARIABLE, Message, Task};
 
@@ -103,6 +104,11 @@ fn run_task(invalidator: &Invalidator, task: Task) -> bool {
         Task::RaiseLength { inode_number, length } => {
             invalidator.raise_length(inode_number, length);
             true
+        }
+        Task::ProbeRaiseLength { inode_number, path } => {
+            probe_length_change(path.as_ref(), |length| {
+                invalidator.store_last_byte(inode_number, length)
+            })
         }
         Task::RefreshAttributes { inode_number, process_id } => {
             refresh_attributes(inode_number, process_id)
