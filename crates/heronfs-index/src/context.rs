@@ -30,6 +30,7 @@ pub(crate) struct Host {
     pub(crate) wall_time: UnixTime,
     /// It selects what a leader proposes. Applying an entry must not depend on it.
     pub(crate) feature_level: FeatureLevel,
+    pub(crate) has_led: bool,
     pub(crate) limits: CatchUpLimits,
     pub(crate) availability: Availability,
     pub(crate) history: History,
@@ -50,7 +51,8 @@ impl Host {
             config,
             now: BootTime::ZERO,
             wall_time: UnixTime(0),
-            feature_level: FeatureLevel::MIN,
+            feature_level: FeatureLevel::LEVEL_2,
+            has_led: false,
             limits: CatchUpLimits::default(),
             availability: Availability::Available,
             history: History::default(),

@@ -15,7 +15,7 @@ use heronfs_proto::consensus::{
 use heronfs_proto::control::Response;
 use heronfs_proto::index::{IndexError, IndexRequest};
 use heronfs_proto::ring::PeerInfo;
-use heronfs_proto::{BootTime, Contact, FeatureLevel, Identity, PeerId, VolumeId};
+use heronfs_proto::{BootTime, Contact, Identity, PeerId, VolumeId};
 
 use self::administration::PendingReservation;
 use crate::context::{Context, Host, Sender};
@@ -92,10 +92,7 @@ impl Group {
 
     pub(crate) fn create_context<'a>(&self, host: &'a mut Host) -> Context<'a> {
         let mut context = Context::new(host, self.id, self.member_id);
-        // An earlier level has no command that resolves a conflict.
-        if context.host.feature_level >= FeatureLevel::LEVEL_2 {
-            context.epochs = self.store().epochs().to_vec();
-        }
+        context.epochs = self.store().epochs().to_vec();
         context
     }
 

@@ -228,7 +228,7 @@ impl Instance {
         catch_up.handle_message(context, &mut self.node, sender, message)
     }
 
-    /// A follower of release 0.1.0 that kept a diverged log acknowledges the end of that log.
+    /// Raft would count such a follower as a copy of entries that it has never received.
     fn is_acknowledgement_beyond_log(&self, message: &RaftMessage) -> bool {
         message.kind == RaftMessageKind::AppendResponse
             && !message.reject
@@ -246,7 +246,7 @@ impl Instance {
             && self.leader.is_none()
         {
             tracing::info!(group = %context.group_id, term, "this peer leads the index group");
-            self.catch_up = None;
+            (self.catch_up, context.host.has_led) = (None, true);
             self.leader = Some(Box::new(Leader::new(context.now, &self.node, self.known_time)));
         }
     }

@@ -97,9 +97,14 @@ impl IndexService {
         }
     }
 
-    /// Permits the log commands of `level`, which the cluster has finalized.
+    /// Permits the log commands of `level`, which the cluster has finalized. The default is 2.
     pub fn set_feature_level(&mut self, level: FeatureLevel) {
         self.host.feature_level = level;
+    }
+
+    /// Returns whether this peer has led any group since the service was created.
+    pub fn has_led(&self) -> bool {
+        self.host.has_led
     }
 
     /// Replaces the default limits.

@@ -50,7 +50,7 @@ impl Client {
         }
         self.wait_for_peers(min_peer_count.max(MIN_VOTER_COUNT)).await?;
         let volume_id = VolumeId::new("", rand::random());
-        // Only a root group can have raised the level, so one exists even if it is unreachable.
+        // The level rises only once a root group exists, which may be unreachable now.
         let swarm = self.look_up_swarm(RingKey::root_group()).await?;
         let levels = self.request_levels(swarm, Request::GetFeatureLevels).await;
         let is_founded = levels.iter().flatten().any(|levels| levels.finalized > FeatureLevel::MIN);
@@ -87,8 +87,7 @@ impl Client {
             let record = GenesisRecord { volume_id, name: Some(name.clone()), voters };
             self.found_group(record, predecessor).await?;
             if let Some(volume) = predecessor {
-                // Founders of release 0.1.0 start without these numbers. The check replaces
-                // any sequence number that is cached from the predecessor.
+                // The check replaces any sequence number that is cached from the predecessor.
                 self.with_quorum_check().mutate(name, Mutation::ContinueAfter(volume)).await?;
             }
             self.mutate(Group::Root, Mutation::MarkVolumeFounded { name: name.clone() }).await
@@ -284,7 +283,7 @@ impl Client {
         &self,
         mut voter: Contact,
         record: &GenesisRecord,
-        mut predecessor: Option<DeletedVolume>,
+        predecessor: Option<DeletedVolume>,
         has_conflict: &AtomicBool,
     ) -> Result<()> {
         let client = self.with_timeout(2 * PEER_TIMEOUT);
@@ -301,14 +300,6 @@ impl Client {
                 }
                 Err(error @ Error::Denied(_)) => return Err(error),
                 Err(_) => {
-                    if predecessor.is_some()
-                        && let [Ok(levels)] =
-                            self.request_levels(vec![voter], Request::GetFeatureLevels).await[..]
-                        && levels.supported < FeatureLevel::LEVEL_2
-                    {
-                        predecessor = None;
-                        continue;
-                    }
                     // The peer may have a new address.
                     let swarm = client.look_up_swarm(voter.peer_id.ring_key()).await;
                     let mut peers = swarm.into_iter().flatten();

@@ -7,9 +7,9 @@ use futures::future::join_all;
 use heronfs_proto::consensus::{
     Generation, GroupReport, GroupRequest, GroupResponse, MIN_VOTER_COUNT,
 };
-use heronfs_proto::control::{Answer, Request, Subject};
+use heronfs_proto::control::{Answer, Subject};
 use heronfs_proto::index::Query;
-use heronfs_proto::{BootTime, Contact, FeatureLevel, RingKey};
+use heronfs_proto::{BootTime, Contact, RingKey};
 use heronfs_routing::Group;
 use tokio::time::sleep;
 
@@ -91,7 +91,10 @@ impl Client {
                 None => select_proposer(self.list_stored_members(key).await?),
             };
             let response = match target {
-                Some(peer) => self.send_forced_recovery(peer, key).await?,
+                Some(peer) => {
+                    let request = GroupRequest::ForceRecoveryAt(key, SystemTime::now().into());
+                    self.call_group_member(peer, request).await?
+                }
                 None => GroupResponse::NotMember,
             };
             let cause = match response {
@@ -120,18 +123,6 @@ impl Client {
             }
             sleep(POLL_INTERVAL).await;
         }
-    }
-
-    /// The voters of two forced recoveries may never have met, so only the administrator's clock
-    /// sees both. A peer of release 0.1.0 does not take it.
-    async fn send_forced_recovery(&self, peer: Contact, key: RingKey) -> Result<GroupResponse> {
-        let request = match self.request_levels(vec![peer], Request::GetFeatureLevels).await[..] {
-            [Ok(levels)] if levels.supported < FeatureLevel::LEVEL_2 => {
-                GroupRequest::ForceRecovery(key)
-            }
-            _ => GroupRequest::ForceRecoveryAt(key, SystemTime::now().into()),
-        };
-        self.call_group_member(peer, request).await
     }
 
     /// Returns the members of the group `key` that answer with their state.

@@ -23,8 +23,7 @@ use crate::store::tables::update_reservations;
 
 /// The position of a group's first state. It is in generation 0, in which no instance runs.
 const GENESIS_POSITION: LogPosition = LogPosition { term: 1, index: 1 };
-/// The same with the numbers of a predecessor. It prevails over the first state of a founder to
-/// which a client of an earlier release has sent the record.
+/// The same with the numbers of a predecessor. It prevails over a first state without them.
 const CONTINUED_GENESIS_POSITION: LogPosition = LogPosition { term: 1, index: 2 };
 /// The largest number of unused reservations on one peer. The oldest is discarded.
 const MAX_RESERVATION_COUNT: usize = 256;

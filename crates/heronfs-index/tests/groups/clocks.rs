@@ -9,7 +9,7 @@ use rand::RngExt;
 use crate::cluster::{Cluster, milliseconds, seconds};
 use crate::operations::{build_mkdir, build_stat, parse_path};
 
-const LEVELS: [FeatureLevel; 2] = [FeatureLevel::MIN, FeatureLevel::LEVEL_2];
+const LEVELS: [FeatureLevel; 2] = [FeatureLevel::MAX, FeatureLevel::LEVEL_2];
 const HOUR_SECONDS: i64 = 3600;
 const YEAR_SECONDS: i64 = 365 * 24 * HOUR_SECONDS;
 
@@ -127,7 +127,7 @@ fn one_wrong_clock_changes_neither_the_order_nor_the_time_of_commands() {
 
 #[test]
 fn reading_of_a_corrected_clock_does_not_join_another_wrong_one() {
-    let mut cluster = Cluster::with_level(7, 3, FeatureLevel::MIN);
+    let mut cluster = Cluster::with_level(7, 3, FeatureLevel::LEVEL_2);
     let follower = cluster.list_voters()[1];
     cluster.peers[follower].clock_error_seconds = HOUR_SECONDS;
     cluster.create_file("file");
@@ -136,20 +136,8 @@ fn reading_of_a_corrected_clock_does_not_join_another_wrong_one() {
 }
 
 #[test]
-fn time_returns_to_clocks_that_were_all_ahead_at_feature_level_1() {
-    let mut cluster = Cluster::with_level(2, 3, FeatureLevel::MIN);
-    for (lead, is_ordered) in [(seconds(30), true), (Duration::from_hours(48), false)] {
-        cluster.wall_clock_offset += lead;
-        let early_time = cluster.create_file("file").created;
-        cluster.wall_clock_offset -= lead;
-        assert_eq!(cluster.create_file("file").created > early_time, is_ordered);
-        cluster.run_for(seconds(310));
-        assert!(cluster.create_file("file").created <= cluster.get_wall_time());
-    }
-}
-
-fn step_all_clocks_back(feature_level: FeatureLevel) {
-    let mut cluster = Cluster::with_level(2, 3, feature_level);
+fn step_of_all_clocks_changes_the_time_at_once_and_keeps_the_order_of_versions() {
+    let mut cluster = Cluster::with_level(2, 3, FeatureLevel::LEVEL_2);
     for step in [Duration::from_hours(8), Duration::from_hours(48), Duration::ZERO] {
         let time = cluster.create_file("file").created;
         assert!(time <= cluster.get_wall_time(), "a new version is dated ahead");
@@ -163,17 +151,6 @@ fn step_all_clocks_back(feature_level: FeatureLevel) {
     };
     page.items.sort_by_key(RetiredEntry::get_order);
     assert!(page.items.len() == 2 && page.items.is_sorted_by_key(|item| item.entry.version));
-}
-
-#[test]
-fn step_of_all_clocks_changes_the_time_at_once_and_keeps_the_order_of_versions() {
-    step_all_clocks_back(FeatureLevel::LEVEL_2);
-}
-
-#[test]
-#[should_panic(expected = "a new version is dated ahead")]
-fn step_of_all_clocks_changes_the_time_at_once_before_finalization() {
-    step_all_clocks_back(FeatureLevel::MIN);
 }
 
 #[test]
@@ -225,23 +202,10 @@ fn outages_and_steps_take_nothing_from_a_short_retention() {
 }
 
 #[test]
-#[should_panic(expected = "the step has expired the version")]
-fn step_takes_nothing_from_a_short_retention_before_finalization() {
-    let mut cluster = Cluster::with_level(4, 3, FeatureLevel::MIN);
-    let stat = cluster.retain_version_for(seconds(30));
-    cluster.wall_clock_offset += seconds(100);
-    cluster.create_file("other");
-    cluster.run_for(seconds(10));
-    let is_expired = matches!(cluster.apply_request(stat), Err(IndexError::NoSuchVersion { .. }));
-    assert!(!is_expired, "the step has expired the version");
-}
-
-#[test]
 fn time_follows_the_median_of_unsynchronized_clocks_whichever_voters_answer() {
     for level in LEVELS {
         let mut cluster = Cluster::with_level(9, 5, level);
         let voters = cluster.list_voters();
-        // Level 1 steps back only by over a day.
         for (&peer, error_days) in voters.iter().zip([0, 2, 4, 6, 8]) {
             cluster.peers[peer].clock_error_seconds = error_days * 24 * HOUR_SECONDS;
         }

@@ -180,30 +180,6 @@ fn force_two_recoveries(cluster: &mut Cluster, error_seconds: Option<u64>) {
     }
 }
 
-fn check_later_forced_recovery_prevails(mut cluster: Cluster, error_seconds: Option<u64>) {
-    cluster.feature_level = FeatureLevel::MIN;
-    force_two_recoveries(&mut cluster, error_seconds);
-    cluster.restart_all(EARLIER_PEERS);
-    assert_every_voter_has_only(&mut cluster, 7, "later");
-}
-
-#[test]
-fn later_of_two_forced_recoveries_prevails_at_feature_level_1() {
-    for seed in 0..8 {
-        let mut cluster = Cluster::with_group(seed, 7);
-        let error_seconds = 3600 * (seed as i64 % 2);
-        cluster.peers[..3].iter_mut().for_each(|peer| peer.clock_error_seconds = error_seconds);
-        check_later_forced_recovery_prevails(cluster, Some(0));
-        check_later_forced_recovery_prevails(Cluster::with_group(seed, 7), None);
-    }
-}
-
-#[test]
-#[should_panic(expected = "earlier")]
-fn later_of_two_forced_recoveries_prevails_at_feature_level_1_despite_a_wrong_clock() {
-    check_later_forced_recovery_prevails(Cluster::with_group(0, 7), Some(3600));
-}
-
 #[test]
 fn conflicting_forced_recoveries_keep_their_logs_until_the_administrator_selects_one() {
     for seed in 0..12 {

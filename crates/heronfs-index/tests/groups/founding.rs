@@ -76,7 +76,6 @@ fn only_administrators_found_groups() {
 
 #[test]
 fn first_state_continues_the_numbers_of_a_deleted_volume() {
-    // A client of an earlier release may reach some founders first.
     for plain_count in [0, 2] {
         let mut cluster = Cluster::new(7, 3);
         let record = cluster.reserve_group();

@@ -153,7 +153,7 @@ fn run_seed(seed: u64, final_level: FeatureLevel, limits: CatchUpLimits) -> usiz
     let (mut history, mut faults) = (History::default(), Faults::default());
     let mut disk_random = cluster.random.clone();
     for phase in 0..PHASE_COUNT {
-        // Each run starts before the finalization of an upgrade.
+        // Each run starts with the log of a cluster that was never finalized.
         cluster.feature_level = if phase == 0 { FeatureLevel::MIN } else { final_level };
         cluster.latency.1 = milliseconds(*[1, 40, 150].choose(&mut cluster.random).unwrap());
         cluster.loss_probability = *[0.0, 0.0, 0.02, 0.1].choose(&mut cluster.random).unwrap();
@@ -236,8 +236,8 @@ fn random_faults_lose_no_write_and_give_no_stale_read_in_a_large_group() {
 }
 
 #[test]
-fn random_faults_lose_no_write_and_give_no_stale_read_at_feature_level_1() {
+fn random_faults_lose_no_write_and_give_no_stale_read_at_feature_level_2() {
     let average_count =
-        run_seeds(|seed| run_seed(seed, FeatureLevel::MIN, CatchUpLimits::default()));
+        run_seeds(|seed| run_seed(seed, FeatureLevel::LEVEL_2, CatchUpLimits::default()));
     assert!(average_count > 20.0, "too few writes were acknowledged");
 }

@@ -119,7 +119,7 @@ mod tests {
 
     use heronfs_index::{FileStorage, IndexConfig};
     use heronfs_proto::consensus::{Availability, ConsensusMessage, MemberId, MessageBody};
-    use heronfs_proto::{Contact, FeatureLevel, VolumeId};
+    use heronfs_proto::{Contact, VolumeId};
 
     use super::*;
     use crate::driver::data_plane::CoreHandle;
@@ -128,19 +128,8 @@ mod tests {
 
     #[tokio::test]
     async fn index_exchanges_messages_while_the_control_thread_does_not_run() {
-        check_exchange(FeatureLevel::LEVEL_2, Duration::from_secs(30)).await;
-    }
-
-    #[tokio::test]
-    #[should_panic(expected = "the index answers each invitation")]
-    async fn index_exchanges_messages_without_the_control_thread_before_finalization() {
-        check_exchange(FeatureLevel::MIN, Duration::from_secs(2)).await;
-    }
-
-    async fn check_exchange(level: FeatureLevel, timeout: Duration) {
         let credential = heronfs_net::create_cluster(Default::default()).unwrap().peer;
         let [network, remote_network] = [(); 2].map(|()| Network::new(&credential).unwrap());
-        network.raise_feature_level(level);
         let mut listener = remote_network.listen(([127, 0, 0, 1], 0).into()).unwrap();
         let local =
             Contact { peer_id: network.identity().key_id, address: ([127, 0, 0, 1], 1).into() };
@@ -178,7 +167,7 @@ mod tests {
                 pool.send(local, PeerMessage::Consensus(message.clone()));
             }
         };
-        let result = tokio::time::timeout(timeout, exchange_messages).await;
+        let result = tokio::time::timeout(Duration::from_secs(30), exchange_messages).await;
         result.expect("the index answers each invitation");
     }
 }

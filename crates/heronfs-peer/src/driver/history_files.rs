@@ -2,7 +2,7 @@
 //!
 //! | file | content |
 //! |---|---|
-//! | `first_address` | The address as text, [`NEW_IDENTITY`], or nothing. Release 0.1.0 reads it too. |
+//! | `first_address` | The address as text, [`NEW_IDENTITY`], or nothing. |
 //! | `cluster_size` | A record of `has_seen_large_cluster` and `has_stored_log`. |
 
 use std::path::Path;

@@ -202,7 +202,7 @@ async fn run_service(
                 return;
             }
         }
-        service.set_feature_level(*levels.borrow());
+        service.set_feature_level(FeatureLevel::LEVEL_2.max(*levels.borrow()));
         for input in batch.drain(..) {
             queue_length.fetch_sub(1, Ordering::Relaxed);
             client_queue.release_slot(&input);
@@ -218,10 +218,11 @@ async fn run_service(
                     grant_removals: vec![removal],
                     ..Revocations::default()
                 });
-            } else if *levels.borrow() >= FeatureLevel::LEVEL_2
-                && let IndexOutput::Send { to, message } = output
-            {
-                // Below that level, a member may accept only control connections.
+            } else if let IndexOutput::Send { to, message } = output {
+                // Its quorum supports level 2, and no peer that does not may receive its commands.
+                if service.has_led() {
+                    network.raise_feature_level(FeatureLevel::LEVEL_2);
+                }
                 pool.send(to, PeerMessage::Consensus(message));
             } else if let Some(output) = client_queue.route_output(output)
                 && core.0.send(CoreCommand::Input(PeerInput::Index(output))).await.is_err()

@@ -50,10 +50,9 @@ pub enum GroupRequest {
     /// The reply is `AlreadyExists` until it has done so, and then `NotMember`.
     CheckDeletion(VolumeId),
     /// Like `Found`, but the first state continues the numbers of the deleted volume that had the
-    /// name. A peer that does not support feature level 2 lacks this request.
+    /// name.
     FoundAfter(GenesisRecord, DeletedVolume),
-    /// Like `ForceRecovery`, but the administrator's time orders it among forced recoveries, in place
-    /// of the peer's. A peer that does not support feature level 2 lacks this request.
+    /// Like `ForceRecovery`, but the administrator's time selects the generation, not the peer's.
     ForceRecoveryAt(RingKey, UnixTime),
 }
 

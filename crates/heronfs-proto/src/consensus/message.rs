@@ -25,13 +25,13 @@ pub struct ConsensusMessage {
     pub disk: DiskState,
     /// The content.
     pub body: Box<MessageBody>,
-    /// The sender's wall clock, unless its release predates this field.
+    /// The sender's wall clock.
     #[serde(default)]
     pub wall_time: Option<UnixTime>,
-    /// Absent if the sender's release predates this field.
+    /// Absent in a message of a peer to itself.
     #[serde(default)]
     pub timestamps: Option<Timestamps>,
-    /// From feature level 2, the epochs that the sender's log has superseded, and then its current one.
+    /// The epochs that the sender's log has superseded, and then its current one.
     /// It is empty if they are unknown, or there is no log.
     #[serde(default)]
     pub epochs: Vec<u64>,
