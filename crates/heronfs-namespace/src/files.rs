@@ -2,8 +2,8 @@
 
 use heronfs_proto::PeerId;
 use heronfs_proto::index::{
-    AttributeChange, Attributes, BlobExtent, Condition, Content, Destination, DirectoryHistory,
-    Entry, EntryKind, IndexError, Metadata, NodeHistory, RetirementCause, VersionId,
+    AttributeChange, Attributes, BlobExtent, Condition, Content, Destination, Entry, EntryKind,
+    IndexError, Metadata, NodeHistory, RetirementCause, VersionId,
 };
 use heronfs_proto::path::{MAX_PATH_BYTES, VolumePath};
 
@@ -203,20 +203,15 @@ impl WritableState<'_> {
         node: Node,
         attributes: &Attributes,
     ) -> Result<Entry> {
-        let (old, content_changed) =
-            (node.entry.metadata.recorded().directory, node.entry.content_changed());
+        let (lasting_fields, content_changed) =
+            (node.entry.metadata.get_lasting_fields(), node.entry.content_changed());
         let mut node = Node { entry: apply_attributes(node.entry, attributes)?, ..node };
         if self.rules >= ReplayRules::LEVEL_2 {
-            let keeps_content = node.entry.is_file() && attributes.metadata.is_none();
-            let change = AttributeChange { time: self.header.wall_time, content_changed };
-            node.entry.metadata.update_recorded(|new| {
-                new.directory = DirectoryHistory {
-                    moved: old.moved.or(new.directory.moved),
-                    marker_created: old.marker_created.or(new.directory.marker_created),
-                    is_kept: old.is_kept || new.directory.is_kept,
-                };
-                new.attribute_change = keeps_content.then_some(change).or(new.attribute_change);
-            });
+            node.entry.metadata.merge_fields(lasting_fields);
+            if node.entry.is_file() && attributes.metadata.is_none() {
+                let change = AttributeChange { time: self.header.wall_time, content_changed };
+                node.entry.metadata.update_recorded(|it| it.attribute_change = Some(change));
+            }
         }
         self.record_change(&mut node.entry);
         self.replace_node(location, &node)?;

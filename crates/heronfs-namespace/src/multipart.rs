@@ -165,7 +165,7 @@ impl WritableState<'_> {
         let mut attributes = record.attributes;
         if self.rules >= ReplayRules::LEVEL_2 && !empty_positions.is_empty() {
             let mut metadata = Metadata::from(attributes.metadata.clone().unwrap_or_default());
-            metadata.update_recorded(|it| it.empty_part_positions = empty_positions);
+            metadata.update_recorded(|it| it.empty_part_positions.clone_from(&empty_positions));
             // A client that copies the object sends them back, so they count toward the limit.
             let extended = Attributes { metadata: Some(metadata.into()), ..attributes.clone() };
             if validate_attributes(&extended).is_ok() {

@@ -1,5 +1,7 @@
 //! Snapshots, slots and checksums.
 
+use std::collections::BTreeMap;
+
 use heronfs_namespace::{Command, Namespace, Operation, StorageError};
 use heronfs_proto::codec::DecodeError;
 use heronfs_proto::index::*;
@@ -134,4 +136,28 @@ fn command_with_the_rules_of_a_later_release_does_not_decode() {
     let rules = FeatureLevel(FeatureLevel::MAX.0 + 1).into();
     let payload = Group::create_volume().build_command(rules, Operation::Maintain).encode();
     assert!(matches!(Command::decode(&payload), Err(DecodeError::UnsupportedLevel(_))));
+}
+
+/// The expected pairs are those of release 0.2.0, whose voters apply the same commands.
+#[test]
+fn malformed_text_under_a_reserved_key_is_treated_as_in_release_0_2() {
+    let mut group = Group::create_volume();
+    group.feature_level = FeatureLevel::LEVEL_2;
+    let build_pairs = |pairs: &[(&str, &str)]| {
+        BTreeMap::from_iter(pairs.iter().map(|&(key, text)| (key.to_owned(), text.to_owned())))
+    };
+    let create_directory = |pairs| Mutation::CreateDirectory {
+        destination: parse_path("a").into(),
+        attributes: Attributes { metadata: Some(build_pairs(pairs)), ..Default::default() },
+    };
+    let get_pairs = |group: &Group, path| BTreeMap::from(group.get_entry(path).unwrap().metadata);
+    let malformed = [("heronfs-kept", "x"), ("heronfs-moved", "x")];
+    group.apply_mutation(create_directory(&malformed)).unwrap();
+    assert!(group.get_entry("a").unwrap().is_plain_directory());
+    group.apply_mutation(create_directory(&[("heronfs-moved", "5")])).unwrap();
+    assert_eq!(get_pairs(&group, "a"), build_pairs(&malformed));
+
+    group.apply_mutation(build_rename("a", "b")).unwrap();
+    let expected = [("heronfs-kept", "x"), ("heronfs-moved", &group.now.0.to_string())];
+    assert_eq!(get_pairs(&group, "b"), build_pairs(&expected));
 }

@@ -8,6 +8,7 @@ use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
 
+use self::reserved_keys::{LASTING_KEYS, is_history_key};
 use super::UnixTime;
 
 /// It dereferences to the user's pairs.
@@ -66,10 +67,13 @@ impl Metadata {
         self.recorded.as_deref().unwrap_or(&UNSET)
     }
 
-    /// Applies `update` to [`Self::recorded`].
-    pub fn update_recorded(&mut self, update: impl FnOnce(&mut RecordedMetadata)) {
-        let mut recorded = self.recorded().clone();
+    /// Applies `update`, which only assigns fields, to [`Self::recorded`]. An assigned field replaces
+    /// the text that a client has set under its reserved key.
+    pub fn update_recorded(&mut self, update: impl Fn(&mut RecordedMetadata)) {
+        let (mut recorded, mut assigned) = (self.recorded().clone(), RecordedMetadata::default());
         update(&mut recorded);
+        update(&mut assigned);
+        assigned.format_pairs().for_each(|(key, _)| drop(self.pairs.remove(key)));
         *self = Self::new(std::mem::take(&mut self.pairs), recorded);
     }
 
@@ -81,7 +85,16 @@ impl Metadata {
     /// Returns what a replacement of the metadata leaves: the [`RecordedMetadata::directory`].
     pub fn get_lasting_fields(&self) -> Self {
         let directory = self.recorded().directory;
-        Self::new(BTreeMap::new(), RecordedMetadata { directory, ..Default::default() })
+        let pairs = LASTING_KEYS.into_iter().filter_map(|key| self.pairs.get_key_value(key));
+        let pairs = pairs.map(|(key, text)| (key.clone(), text.clone())).collect();
+        Self::new(pairs, RecordedMetadata { directory, ..Default::default() })
+    }
+
+    /// Sets each field that is set in `other`.
+    pub fn merge_fields(&mut self, other: Self) {
+        let mut pairs = BTreeMap::from(std::mem::take(self));
+        pairs.extend(BTreeMap::from(other));
+        *self = pairs.into();
     }
 
     /// Returns whether more than [`Self::get_lasting_fields`] is set.
@@ -92,9 +105,9 @@ impl Metadata {
     /// Returns the value of [`super::Attributes::metadata`] for a copy. It lacks the history of the
     /// node, which can exceed the limit on metadata.
     pub fn to_attribute(&self) -> BTreeMap<String, String> {
-        let empty_part_positions = self.recorded().empty_part_positions.clone();
-        let recorded = RecordedMetadata { empty_part_positions, ..Default::default() };
-        Self::new(self.pairs.clone(), recorded).into()
+        let mut pairs = BTreeMap::from(self.clone());
+        pairs.retain(|key, _| !is_history_key(key));
+        pairs
     }
 }
 

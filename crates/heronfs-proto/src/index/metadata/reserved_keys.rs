@@ -18,41 +18,40 @@ const MOVE_TIME_KEY: &str = "heronfs-moved";
 const MARKER_CREATION_TIME_KEY: &str = "heronfs-marker-created";
 const KEPT_DIRECTORY_KEY: &str = "heronfs-kept";
 
-/// Removes `key` if its value parses.
-fn take_value<T>(pairs: &mut Pairs, key: &str, parse: fn(&str) -> Option<T>) -> Option<T> {
-    parse(pairs.get(key)?).inspect(|_| _ = pairs.remove(key))
+/// The keys of [`DirectoryHistory`].
+pub(super) const LASTING_KEYS: [&str; 3] =
+    [MOVE_TIME_KEY, MARKER_CREATION_TIME_KEY, KEPT_DIRECTORY_KEY];
+
+/// Returns whether `key` describes the history of a node, which a copy does not have.
+pub(super) fn is_history_key(key: &str) -> bool {
+    LASTING_KEYS.contains(&key) || [CONTENT_TIME_KEY, MARKER_REMOVAL_TIME_KEY].contains(&key)
 }
 
-fn parse_time(text: &str) -> Option<UnixTime> {
-    text.parse().ok().map(UnixTime)
-}
-
-impl From<Pairs> for Metadata {
-    fn from(mut pairs: Pairs) -> Self {
-        let parse_positions = |text: &str| text.split(',').map(|it| it.parse().ok()).collect();
-        let parse_change = |text: &str| {
+impl RecordedMetadata {
+    fn parse_pairs(pairs: &Pairs) -> Self {
+        let parse_time = |text: &str| text.parse().ok().map(UnixTime);
+        let get_time = |key| parse_time(pairs.get(key)?);
+        let parse_positions = |text: &String| text.split(',').map(|it| it.parse().ok()).collect();
+        let parse_change = |text: &String| {
             let (first, second) = text.split_once(' ')?;
             Some(AttributeChange { time: parse_time(first)?, content_changed: parse_time(second)? })
         };
-        let recorded = RecordedMetadata {
-            empty_part_positions: take_value(&mut pairs, EMPTY_PARTS_KEY, parse_positions)
+        Self {
+            empty_part_positions: (pairs.get(EMPTY_PARTS_KEY).and_then(parse_positions))
                 .unwrap_or_default(),
-            attribute_change: take_value(&mut pairs, CONTENT_TIME_KEY, parse_change),
-            marker_removed: take_value(&mut pairs, MARKER_REMOVAL_TIME_KEY, parse_time),
+            attribute_change: pairs.get(CONTENT_TIME_KEY).and_then(parse_change),
+            marker_removed: get_time(MARKER_REMOVAL_TIME_KEY),
             directory: DirectoryHistory {
-                moved: take_value(&mut pairs, MOVE_TIME_KEY, parse_time),
-                marker_created: take_value(&mut pairs, MARKER_CREATION_TIME_KEY, parse_time),
-                is_kept: pairs.remove(KEPT_DIRECTORY_KEY).is_some(),
+                moved: get_time(MOVE_TIME_KEY),
+                marker_created: get_time(MARKER_CREATION_TIME_KEY),
+                is_kept: pairs.contains_key(KEPT_DIRECTORY_KEY),
             },
-        };
-        Self::new(pairs, recorded)
+        }
     }
-}
 
-impl From<Metadata> for Pairs {
-    fn from(metadata: Metadata) -> Self {
-        let RecordedMetadata { empty_part_positions, attribute_change, marker_removed, directory } =
-            metadata.recorded();
+    /// Returns the key and the text of each set field.
+    pub(super) fn format_pairs(&self) -> impl Iterator<Item = (&'static str, String)> + use<> {
+        let Self { empty_part_positions, attribute_change, marker_removed, directory } = self;
         let format_time = |time: UnixTime| time.0.to_string();
         let format_change = |it: AttributeChange| format!("{} {}", it.time.0, it.content_changed.0);
         let positions = Vec::from_iter(empty_part_positions.iter().map(u32::to_string));
@@ -64,8 +63,30 @@ impl From<Metadata> for Pairs {
             (MARKER_CREATION_TIME_KEY, directory.marker_created.map(format_time)),
             (KEPT_DIRECTORY_KEY, directory.is_kept.then(String::new)),
         ];
-        let fields = fields.into_iter().filter_map(|(key, text)| Some((key.to_owned(), text?)));
-        metadata.pairs.into_iter().chain(fields).collect()
+        fields.into_iter().filter_map(|(key, text)| Some((key, text?)))
+    }
+}
+
+/// A client can set any text under a reserved key, and a voter of 0.2.0 stores that unchanged. So
+/// a text that the index would not have written also stays in [`Metadata::pairs`].
+impl From<Pairs> for Metadata {
+    fn from(mut pairs: Pairs) -> Self {
+        let recorded = RecordedMetadata::parse_pairs(&pairs);
+        for (key, text) in recorded.format_pairs() {
+            if pairs[key] == text {
+                pairs.remove(key);
+            }
+        }
+        Self::new(pairs, recorded)
+    }
+}
+
+impl From<Metadata> for Pairs {
+    fn from(metadata: Metadata) -> Self {
+        let fields = metadata.recorded().format_pairs().map(|(key, text)| (key.to_owned(), text));
+        let mut pairs = Self::from_iter(fields);
+        pairs.extend(metadata.pairs);
+        pairs
     }
 }
 
@@ -132,8 +153,13 @@ mod tests {
     }
 
     #[test]
-    fn reserved_key_with_another_value_stays_a_pair() {
-        let pairs = Pairs::from([("heronfs-empty-parts".into(), "1,x".into())]);
-        assert_eq!(Metadata::from(pairs.clone()), Metadata { pairs, recorded: None });
+    fn any_text_under_a_reserved_key_is_stored_unchanged() {
+        let other_keys = [EMPTY_PARTS_KEY, CONTENT_TIME_KEY, MARKER_REMOVAL_TIME_KEY];
+        for key in LASTING_KEYS.into_iter().chain(other_keys) {
+            for text in ["", "x", "5", "+5", "05", "1,x", "01,2", "7 +3"] {
+                let pairs = Pairs::from([(key.into(), text.into())]);
+                assert_eq!(encode(&Metadata::from(pairs.clone())), encode(&pairs), "{pairs:?}");
+            }
+        }
     }
 }
