@@ -5,6 +5,7 @@ import gzip
 import hashlib
 import os
 import zlib
+from concurrent.futures import ThreadPoolExecutor, wait
 from xml.etree import ElementTree
 
 import boto3
@@ -185,6 +186,25 @@ def test_deleted_marker_is_not_listed_after_mkdir(s3, cluster, prefix):
     s3.delete_object(Bucket=BUCKET, Key=f"{prefix}/")
     cluster.run("mkdir", "-p", f"/{BUCKET}/{prefix}")
     assert list_keys(s3, prefix) == [f"{prefix}/file"]
+
+
+def test_copy_of_a_tree_revives_no_deleted_marker(s3, cluster, prefix):
+    for key in ["source/file", "copy/", "copy/file"]:
+        s3.put_object(Bucket=BUCKET, Key=f"{prefix}/{key}")
+    s3.delete_object(Bucket=BUCKET, Key=f"{prefix}/copy/")
+    cluster.run("cp", "-r", f"/{BUCKET}/{prefix}/source", f"/{BUCKET}/{prefix}/copy")
+    assert list_keys(s3, f"{prefix}/copy") == [f"{prefix}/copy/file"]
+
+
+def test_object_does_not_replace_the_directory_of_a_new_file(s3, directory, prefix):
+    (directory / "output").mkdir()
+    with ThreadPoolExecutor(1) as pool, open(directory / "output" / "result", "wb") as file:
+        file.write(b"result")
+        request = pool.submit(s3.put_object, Bucket=BUCKET, Key=f"{prefix}/output")
+        assert not wait([request], timeout=1).done
+    with expect_error("KeyConflict"):
+        request.result()
+    assert read_object(s3, f"{prefix}/output/result") == b"result"
 
 
 @pytest.mark.parametrize("deleted_name", ["", "input"])
