@@ -170,7 +170,13 @@ impl ControlPool {
         request: Request,
     ) -> Result<Response, CallError> {
         let call_id = self.state.next_call_id.fetch_add(1, Ordering::Relaxed);
-        self.get_or_dial(target.into()).call(call_id, request).await
+        let is_index_request = matches!(request, Request::Index { .. } | Request::IndexAtLevel(..));
+        Ok(match self.get_or_dial(target.into()).call(call_id, request).await? {
+            Response::FeatureLevels(levels) if is_index_request => {
+                self.network().build_level_refusal(levels.finalized)
+            }
+            response => response,
+        })
     }
 
     /// Returns the state of the most advanced connection to `address`.

@@ -31,6 +31,13 @@ pub(super) fn detach_required_level(request: Request) -> (FeatureLevel, Request)
     (level, Request::Index { group, request, timeout })
 }
 
+fn build_denial(finalized_level: FeatureLevel) -> Response {
+    Response::Denied(format!(
+        "the request needs a feature level above {finalized_level}; an administrator must run \
+         `heronfs upgrade finalize`"
+    ))
+}
+
 impl Network {
     /// Returns the highest level that this process knows to be finalized. It exceeds
     /// [`FeatureLevel::MAX`] if this release is too old for the cluster.
@@ -55,6 +62,17 @@ impl Network {
         FeatureLevels { finalized: self.get_feature_level().min(supported), supported }
     }
 
+    /// Returns the result of a request that needs more than the `remote_level` of its receiver. It is
+    /// final unless this process knows of a higher level, which that peer is about to learn.
+    pub(super) fn build_level_refusal(&self, remote_level: FeatureLevel) -> Response {
+        match self.get_feature_level() {
+            level if level > remote_level => {
+                Response::Failed(format!("the peer has not learned of feature level {level}"))
+            }
+            _ => build_denial(remote_level),
+        }
+    }
+
     /// Returns the response to `request` if it concerns feature levels, or needs a higher one.
     pub(super) fn answer_by_feature_level(
         &self,
@@ -64,10 +82,12 @@ impl Network {
     ) -> Option<Response> {
         Some(match request {
             _ if required_level > self.get_announced_levels().finalized => {
-                Response::Denied(format!(
-                    "the request needs feature level {required_level}; an administrator must run \
-                     `heronfs upgrade finalize`"
-                ))
+                if required_level > FeatureLevel::LEVEL_2 {
+                    // The caller passes this to `build_level_refusal`.
+                    Response::FeatureLevels(self.get_announced_levels())
+                } else {
+                    build_denial(self.get_feature_level())
+                }
             }
             Request::GetFeatureLevels => Response::FeatureLevels(self.get_announced_levels()),
             Request::RaiseFeatureLevel(_) if caller.role != Role::Admin => Response::Denied(

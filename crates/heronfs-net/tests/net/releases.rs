@@ -170,3 +170,16 @@ async fn index_request_reaches_the_peer_only_if_its_stated_level_is_finalized() 
         )),
     }
 }
+
+#[tokio::test]
+async fn peer_that_has_not_learned_a_finalized_level_does_not_deny_its_requests() {
+    let cluster = Cluster::new();
+    let peer = TestPeer::start(cluster.create_peer());
+    let (pool, _) = ControlPool::new(cluster.create_user("analyst"));
+    pool.network().raise_feature_level(FeatureLevel::MAX);
+    let (request, timeout) =
+        (IndexRequest::from_query(Query::GetSequence), Duration::from_secs(60));
+    let request = Request::IndexAtLevel(FeatureLevel::MAX, RingKey(1), request, timeout);
+    let response = pool.call(peer.contact, request).await;
+    assert!(matches!(response, Ok(Response::Failed(_))), "{response:?}");
+}
