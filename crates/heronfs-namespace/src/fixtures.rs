@@ -1,10 +1,10 @@
 //! The stored types keep their encodings.
 
-use heronfs_fixtures::{FixtureFile, Format};
+use heronfs_fixtures::{FixtureFile, Format, generate_samples_at_level};
 use heronfs_proto::consensus::{Configuration, GenesisRecord, LogEntry};
 use heronfs_proto::enrollment::{MachineRecord, TokenRecord};
 use heronfs_proto::index::{
-    IndexError, MultipartUpload, Part, RenameRecord, Reply, Usage, VolumeRecord,
+    IndexError, IndexRequest, MultipartUpload, Part, RenameRecord, Reply, Usage, VolumeRecord,
 };
 use heronfs_proto::{ChunkId, ClusterParameters, FeatureLevel, GrantRemoval, SegmentId};
 
@@ -67,5 +67,24 @@ fn extensible_types_match_the_encoded_fixtures() {
         file.check_type::<RenameRecord>("RenameRecord", is_stored);
         check_records(&mut file);
         file.assert_compatible();
+    }
+}
+
+/// A voter of an earlier release could not decode the log entry of such a request.
+#[test]
+fn request_with_a_variant_that_a_released_level_lacks_requires_a_higher_one() {
+    for level in (FeatureLevel::LEVEL_2.0..FeatureLevel::MAX.0).map(FeatureLevel) {
+        let file = match level {
+            FeatureLevel::LEVEL_2 => FixtureFile::open("format-3", Format::Released),
+            _ => FixtureFile::open(&format!("level-{level}"), Format::Extensible(level)),
+        };
+        let requests = generate_samples_at_level::<IndexRequest>(level);
+        for request in requests.iter().filter(|it| !matches!(it, IndexRequest::Query { .. })) {
+            assert_eq!(
+                FeatureLevel::get_required_by(request) <= level,
+                file.has_variants_of("Command", request),
+                "INTRODUCED_REQUESTS is wrong at level {level} for {request:?}"
+            );
+        }
     }
 }

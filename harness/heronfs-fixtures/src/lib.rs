@@ -6,14 +6,15 @@
 
 mod sampler;
 
+use std::collections::BTreeSet;
 use std::fmt::Debug;
 use std::path::PathBuf;
 use std::{env, fs};
 
 use heronfs_proto::FeatureLevel;
 use heronfs_proto::codec::{self, Encoded};
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize};
 
 /// `add` appends the missing samples to each file; `replace` also removes the other ones.
 const UPDATE_VARIABLE: &str = "HERONFS_UPDATE_FIXTURES";
@@ -102,6 +103,16 @@ impl FixtureFile {
         }
     }
 
+    /// Returns whether each type and variant within `value` occurs in a sample of `type_name`.
+    pub fn has_variants_of(&self, type_name: &str, value: &impl Debug) -> bool {
+        let prefix = format!("{type_name}\t");
+        let samples = self.lines.iter().filter(|line| line.starts_with(&prefix));
+        let known_names = BTreeSet::from_iter(samples.flat_map(|line| split_words(line)));
+        split_words(&format!("{value:?}"))
+            .filter(|word| word.starts_with(char::is_uppercase) && *word != "None")
+            .all(|name| known_names.contains(name))
+    }
+
     /// Panics if a type has changed incompatibly, or if the file lacks a sample.
     pub fn assert_compatible(mut self) {
         let update_mode = env::var(UPDATE_VARIABLE).ok().filter(|_| !self.format.is_frozen());
@@ -128,6 +139,20 @@ impl FixtureFile {
             self.generated_lines[0]
         );
     }
+}
+
+/// Returns a sample of each variant within `T`, in which the fields of levels above `level` are unset.
+pub fn generate_samples_at_level<T: DeserializeOwned>(level: FeatureLevel) -> Vec<T> {
+    struct Samples<T>(Vec<T>);
+
+    /// Only a running decoder tells the marked fields its level.
+    impl<'de, T: DeserializeOwned> Deserialize<'de> for Samples<T> {
+        fn deserialize<D: Deserializer<'de>>(_: D) -> Result<Self, D::Error> {
+            Ok(Self(sampler::generate_samples(|_, _| true)))
+        }
+    }
+
+    Encoded { level, bytes: Default::default() }.decode::<Samples<T>>().expect("it reads nothing").0
 }
 
 fn check_sample<T: Serialize + DeserializeOwned + Debug>(
