@@ -1,6 +1,7 @@
-"""Running processes follow a credential file that is replaced before it expires."""
+"""Running processes follow a replaced credential file, and machines renew their certificates."""
 
 import fcntl
+import json
 import os
 import time
 
@@ -8,7 +9,7 @@ import boto3
 import pytest
 from botocore.config import Config
 
-from local_cluster import ACCESS_KEY, SECRET_KEY, start_cluster, wait_until
+from local_cluster import ACCESS_KEY, FAKETIME_VARIABLES, SECRET_KEY, start_cluster, wait_until
 
 VALIDITY_S = 12
 
@@ -67,3 +68,21 @@ def test_peers_follow_their_fleet_credential(tmp_path):
         path = tmp_path / "credentials/peer.pem"
         install_credential(cluster, path, "peer", "peer", "--valid-for", "30d")
         wait_until(lambda: cluster.run("peers", "--json").stdout.count(b"expires on") == 3, "peers")
+
+
+def test_enrolled_cluster_starts_after_six_months_switched_off(tmp_path):
+    def get_expiry(cluster):
+        path = tmp_path / "peers/11/data/machine.pem"
+        return json.loads(cluster.run("credential", "show", "--json", path).stdout)["expires"]
+
+    past = {**FAKETIME_VARIABLES, "FAKETIME": "-183d"}
+    with start_cluster(tmp_path, 12, "--enroll", **past) as cluster:
+        with cluster.start("mkdir", "/data/directory", **past) as process:
+            assert process.wait() == 0
+        assert get_expiry(cluster) < time.strftime("%F")
+    # With `--enroll`, `dev` is ready only once all 12 peers have joined.
+    with start_cluster(tmp_path, 12, "--enroll") as cluster:
+        assert cluster.get_entry("/data/directory")["type"] == "directory"
+        totals = json.loads(cluster.run("peers", "--json").stdout.splitlines()[-1])
+        assert totals["peers_by_issuer"] == {"peer": 7}
+        wait_until(lambda: get_expiry(cluster) > time.strftime("%F"), "the stored renewal")

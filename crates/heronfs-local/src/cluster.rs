@@ -90,13 +90,8 @@ impl LocalCluster {
     pub fn bootstrap(&self) -> Result<(), LocalError> {
         let timeout = format!("--timeout={}s", 120 + self.peers.len() / 10);
         let peer_count = self.peers.len().to_string();
-        let bootstrap = ["bootstrap", "--min-peers", &peer_count, &timeout];
-        self.run_setup_command(&bootstrap)?;
-        if self.options.certificate_lifetime.is_some() {
-            self.migrate_peers()?;
-            // The repeat waits until the restarted peers have joined.
-            self.run_setup_command(&bootstrap)?;
-        }
+        self.run_setup_command(&["bootstrap", "--min-peers", &peer_count, &timeout])?;
+        self.migrate_peers()?;
         self.run_setup_command(&["volume", "create", VOLUME, &timeout])?;
         self.run_setup_command(&["stat", &format!("/{VOLUME}"), &timeout])?;
         let mut script = Vec::new();

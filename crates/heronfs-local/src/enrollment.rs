@@ -1,8 +1,12 @@
 //! Gives the peers of a local cluster their own certificates.
 
-use std::time::Duration;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use crate::{LocalCluster, LocalError};
+
+const JOIN_TIMEOUT: Duration = Duration::from_secs(120);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 impl LocalCluster {
     /// Enrolls the peers at `indexes` under the names `peer-INDEX`. A running peer keeps the fleet
@@ -45,6 +49,23 @@ impl LocalCluster {
         let indexes = self.list_unenrolled_peers();
         self.enroll_peers(&indexes, lifetime)?;
         self.kill_peers(&indexes);
-        self.restart_peers(&indexes)
+        self.restart_peers(&indexes)?;
+        self.wait_for_all_peers()
+    }
+
+    fn wait_for_all_peers(&self) -> Result<(), LocalError> {
+        let deadline = Instant::now() + JOIN_TIMEOUT;
+        let expected_total = format!("\"peer_count\":{},", self.peers().len());
+        while !self.run_setup_command(&["peers", "--json"])?.contains(&expected_total) {
+            if Instant::now() > deadline {
+                let cause = format!("they have not all joined in {JOIN_TIMEOUT:?}");
+                return Err(LocalError::Process {
+                    process: "the enrolled peers".to_owned(),
+                    cause,
+                });
+            }
+            thread::sleep(POLL_INTERVAL);
+        }
+        Ok(())
     }
 }

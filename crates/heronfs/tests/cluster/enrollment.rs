@@ -57,6 +57,29 @@ fn wait_for_peers(cluster: &LocalCluster, peer_count: usize) -> Value {
     })
 }
 
+fn wait_for_issuers(cluster: &LocalCluster, peer_count: usize, expected: Value) {
+    wait_until(|| {
+        let issuers = wait_for_peers(cluster, peer_count)["peers_by_issuer"].take();
+        (issuers == expected).then_some(()).ok_or(issuers.to_string())
+    });
+}
+
+/// Waits until the machines have made the renewal of their start, so that they keep the old issuer.
+fn install_new_fleet_credential(cluster: &TestCluster) {
+    for peer in cluster.peers().iter().filter(|peer| peer.is_enrolled()) {
+        wait_until(|| {
+            let log = fs::read_to_string(peer.log_path()).unwrap();
+            log.contains("renewed the certificate").then_some(()).ok_or(log)
+        });
+    }
+    create_credential(cluster, "peer", "fleet-2");
+    fs::copy(
+        cluster.get_local_path("fleet-2.pem"),
+        cluster.directory().join("credentials/peer.pem"),
+    )
+    .unwrap();
+}
+
 fn wait_for_revoked_exit(peer: &LocalPeer) {
     wait_until(|| (!peer.is_running()).then_some(()).ok_or("the peer runs".to_owned()));
     let log = fs::read_to_string(peer.log_path()).unwrap();
@@ -253,22 +276,40 @@ fn cluster_whose_voters_have_expired_certificates_starts_by_itself() {
 fn machines_move_to_a_new_fleet_credential_without_a_restart() {
     let cluster = start_enrolled_cluster(7, LONG_LIFETIME);
     cluster.put("/data/file", b"content");
-    create_credential(&cluster, "peer", "fleet-2");
-    fs::copy(
-        cluster.get_local_path("fleet-2.pem"),
-        cluster.directory().join("credentials/peer.pem"),
-    )
-    .unwrap();
+    install_new_fleet_credential(&cluster);
     cluster.kill_peers(&[0, 1, 2, 3, 4]);
     cluster.restart_peers(&[0, 1, 2, 3, 4]).unwrap();
     assert_eq!(wait_for_peers(&cluster, 7)["peers_by_issuer"], json!({"peer": 2}));
     run_line(&cluster, "credential revoke peer").expect_failure(USAGE, "2 live peers");
     run_line(&cluster, "credential revoke peer --force").expect_success();
-    wait_until(|| {
-        let issuers = wait_for_peers(&cluster, 7)["peers_by_issuer"].take();
-        (issuers == json!({"fleet-2": 2})).then_some(()).ok_or(issuers.to_string())
-    });
+    wait_for_issuers(&cluster, 7, json!({"fleet-2": 2}));
     cluster.assert_content("/data/file", b"content");
+}
+
+#[test]
+fn fleet_credential_that_certified_most_root_voters_is_not_revoked_even_by_force() {
+    let cluster = TestCluster::start(3);
+    cluster.enroll_peers(&[1, 2], LONG_LIFETIME).unwrap();
+    let restart_peers = |indexes: &[usize]| {
+        cluster.kill_peers(indexes);
+        cluster.restart_peers(indexes).unwrap();
+        cluster.put("/data/file", b"content");
+        wait_for_peers(&cluster, 3)
+    };
+    restart_peers(&[1, 2]);
+    install_new_fleet_credential(&cluster);
+    wait_until(|| match run_line(&cluster, "volume voters / --json").expect_json_lines().len() {
+        3 => Ok(()),
+        count => Err(format!("{count} voters")),
+    });
+    restart_peers(&[0]);
+    let machine_address = cluster.peers()[1].address().to_string();
+    run_line(&cluster, "credential revoke peer --force").expect_failure(USAGE, &machine_address);
+    assert!(run_line(&cluster, "credential revoked").expect_success().is_empty());
+    restart_peers(&[1, 2]);
+    wait_for_issuers(&cluster, 3, json!({"fleet-2": 2}));
+    run_line(&cluster, "credential revoke peer").expect_success();
+    cluster.put("/data/file", b"new");
 }
 
 fn build_run_options(directory: &TempDir) -> RunOptions {

@@ -6,18 +6,19 @@ use std::time::Duration;
 use anyhow::Context as _;
 use clap::Args;
 use futures::TryStreamExt;
+use futures::future::join_all;
 use heronfs_client::{Client, Error, ErrorKind};
 use heronfs_net::{ADMIN_NAME, CredentialError, FLEET_NAME};
 use heronfs_proto::index::IndexError;
-use heronfs_proto::{FeatureLevel, MachineName, Role};
+use heronfs_proto::{FeatureLevel, MachineName, RingKey, Role};
 use serde_json::json;
 
 use super::parse_credential_name;
 use crate::context::Context;
 use crate::exit::UsageError;
 
-/// A revocation waits this long for the root group to say whether the name is that of a machine.
-const MACHINE_LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
+/// A revocation waits this long for each check that needs the root group, which may be unavailable.
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Args)]
 pub struct Arguments {
@@ -68,7 +69,7 @@ async fn select_machine_or_revoke_files(
     name: &str,
     is_forced: bool,
 ) -> anyhow::Result<Option<String>> {
-    let lookup_client = client.with_timeout(MACHINE_LOOKUP_TIMEOUT.min(client.timeout()));
+    let lookup_client = client.with_timeout(LOOKUP_TIMEOUT.min(client.timeout()));
     let record = match lookup_client.find_machine(name).await {
         Ok(None) => return revoke_files(client, name, is_forced).await.map(|()| None),
         Ok(record) => record,
@@ -109,7 +110,32 @@ async fn revoke_files(client: &Client, name: &str, is_forced: bool) -> anyhow::R
         ))
         .into());
     }
+    if is_forced {
+        check_root_voters(client, name).await?;
+    }
     Ok(client.revoke_credential(name).await?)
+}
+
+/// A machine whose fleet credential is revoked needs the root group to renew its certificate, so that
+/// group must keep a quorum without such machines. A voter that does not answer prevents nothing.
+async fn check_root_voters(client: &Client, name: &str) -> Result<(), UsageError> {
+    let client = &client.with_timeout(LOOKUP_TIMEOUT.min(client.timeout()));
+    let members = client.list_group_members(RingKey::root_group()).await.unwrap_or_default();
+    let answering = members.iter().filter(|member| member.report.is_some());
+    let statuses = join_all(answering.map(|member| client.get_peer_status(member.contact))).await;
+    let statuses = statuses.iter().flatten();
+    let machines = statuses.clone().filter(|status| status.issuer_name.as_deref() == Some(name));
+    let addresses =
+        Vec::from_iter(machines.map(|status| status.summary.contact.address.to_string()));
+    let excluded_count = addresses.len() + statuses.filter(|it| it.credential_name == name).count();
+    if addresses.is_empty() || 2 * excluded_count < members.len() {
+        return Ok(());
+    }
+    Err(UsageError(format!(
+        "without {name:?} the root index would have no quorum, and no machine could renew its \
+         certificate; give the seeds a new fleet credential, then restart {}",
+        addresses.join(", ")
+    )))
 }
 
 pub async fn list_revoked_names(context: &Context) -> anyhow::Result<()> {
