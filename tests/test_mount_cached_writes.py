@@ -4,14 +4,18 @@ import errno
 import mmap
 import os
 import re
+import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
 import pytest
 
-from local_cluster import REPOSITORY
+from local_cluster import REPOSITORY, pause_processes, start_cluster
 from lock_helpers import run_local_call
 from mount_helpers import append_bytes, expect_errno, map_without_descriptor, repeat_in_thread
 from test_mount_open_files import RWF_NOAPPEND
+from test_mount_pinned_pages import start_read
+from test_mount_replaced_files import send_bytes
 
 PAGE_BYTES = mmap.PAGESIZE
 
@@ -26,30 +30,26 @@ def test_daemon_uses_no_interface_that_needs_the_right_to_trace():
     ] == []
 
 
-@pytest.mark.parametrize("length", [8, PAGE_BYTES, 2 * PAGE_BYTES + 8])
-def test_page_that_is_loaded_again_during_a_write_has_its_bytes(directory, length):
-    directory.write_remote("file", bytes(3 * PAGE_BYTES))
-    with (
-        open(directory / "file", "r+b", buffering=0) as file,
-        open(os.memfd_create("copy"), "wb") as copy,
-        map_without_descriptor(file.fileno(), length) as mapping,
-        open(directory / "file", "rb", buffering=0) as reader,
-    ):
-
-        def reload_pages():
-            # The kernel drops all pages when it finds a new time.
-            os.utime(file.fileno())
-            os.pread(reader.fileno(), length, 0)
-
-        def load_pages():
-            copy.seek(0)
-            os.sendfile(copy.fileno(), reader.fileno(), 0, length)
-
-        with repeat_in_thread(reload_pages), repeat_in_thread(load_pages):
-            for value in range(500):
-                content = bytes([value % 256]) * length
-                os.pwrite(file.fileno(), content, 0)
-                assert mapping.raw == content
+def test_pages_that_are_loaded_again_during_a_write_have_its_bytes(tmp_path):
+    content, path = b"b" * (2 * PAGE_BYTES + 8), tmp_path / "mount/data/file"
+    with start_cluster(tmp_path / "cluster", peer_count=3) as cluster, ExitStack() as stack:
+        cluster.run("put", "-", "/data/file", input=bytes(len(content)))
+        stack.enter_context(cluster.start_mount(tmp_path / "mount"))
+        reader = stack.enter_context(open(path, "rb")).fileno()
+        writer = stack.enter_context(open(os.open(path, os.O_WRONLY), "wb")).fileno()
+        pool = stack.enter_context(ThreadPoolExecutor(1))
+        os.pwrite(writer, b"a", 0)
+        os.fsync(writer)
+        offsets = range(0, len(content), PAGE_BYTES)
+        assert [send_bytes(reader, offset)[0] for offset in offsets] == [ord("a"), 0, 0]
+        # The first write to a version of this age waits up to 1 s for the index.
+        time.sleep(1.1)
+        with pause_processes(cluster.list_peer_process_ids()):
+            write = start_read(pool, lambda: os.pwrite(writer, content, 0))
+            # The kernel finds the time of the earlier write, and drops all pages.
+            os.pread(reader, len(content), 0)
+            assert write.result() == len(content)
+        assert [send_bytes(reader, offset)[:8] for offset in offsets] == [content[:8]] * 3
 
 
 def test_refused_write_leaves_no_bytes_in_a_mapping(directory):
@@ -69,7 +69,9 @@ def test_mapping_keeps_its_stores_into_a_page_that_a_write_has_filled(directory)
     directory.write_remote("file", b"a" * PAGE_BYTES)
     with open(directory / "file", "r+b", buffering=0) as file:
         assert file.read(1) == b"a"
-        file.truncate(0)
+        # This bypasses the page cache, so the daemon takes the page for outdated.
+        with open(os.open(directory / "file", os.O_WRONLY | os.O_DIRECT), "wb") as direct:
+            os.pwrite(direct.fileno(), b"x" * PAGE_BYTES, 0)
         os.pwrite(file.fileno(), b"b" * PAGE_BYTES, 0)
         with map_without_descriptor(file.fileno(), 1) as mapping:
             mapping[0] = b"c"
@@ -78,7 +80,7 @@ def test_mapping_keeps_its_stores_into_a_page_that_a_write_has_filled(directory)
 
 def test_written_page_of_a_failed_draft_is_not_read_again(directory):
     directory.write_remote("file", b"a" * PAGE_BYTES)
-    writer = os.open(directory / "file", os.O_WRONLY)
+    writer = os.open(directory / "file", os.O_RDWR)
     os.write(writer, b"b" * PAGE_BYTES)
     with open(directory / "file", "rb", buffering=0) as reader:
         assert reader.read(1) == b"b"
