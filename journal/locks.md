@@ -116,3 +116,39 @@ killed, for up to 40 s. No update was lost. A run of 12 s on 9e1822f lost increm
 |---|---|---|---|
 | 3 | 33 | 4,261 | 1,383 |
 | 9 | 40 | 3,454 | 1,231 |
+
+## A lock after an unlocked read
+
+HDF5 and gdbm call `open`, `fstat` and `flock(LOCK_NB)`, and rely on that length. DuckDB reads its header, opens the file again and calls `F_SETLK`. The race is
+their own, but a mount's lock takes milliseconds. With a retry of 250 ms for a conflict, jobs on two mounts lost 298 of 600 datasets, 117 of 320 keys and a quarter of the rows.
+
+| option | result |
+|---|---|
+| Compare the length if the lock follows the `open` within 2 ms, and retry no exclusive `fcntl` lock (0.2.0) | At a load of 300, 1 of 600 datasets and 1 of 66 rows were still lost, and 0 to 8 keys in each of 7 runs. |
+| A recallable write delegation (not built) | It gives the semantics of a local disk, where a delayed lock loses the same update. It adds a commit to each `open` for writing. |
+| Refuse after any new version (prototype) | A program on one host would get `EAGAIN` after a local edit or a `chmod`. |
+| **Refuse once if another client has changed the content since the process could first see it** | Chosen. It needs no request. A process that has waited for the other host on purpose gets one false `EAGAIN`. |
+
+The earlier read-only `open` counts for 5 minutes, and for 65,536 files. Descriptors that only append are exempt, so `flock -n` on a shared log works. So is SQLite, which starts with a
+shared lock. A blocking lock is not protected, as on a local disk. Refusing until the process opens the file again would starve a loop that retries on one descriptor.
+
+## Without the caller's system call
+
+`/proc/TID/syscall` told a POSIX lock from an OFD lock, but needs the right to trace. Nothing in a request does: the owner is a keyed hash of a kernel address.
+
+| use | now |
+|---|---|
+| OFD waits took no part in deadlock detection | A cycle of them gets `EDEADLK`. |
+| `F_OFD_SETLK` retried another mount's exclusive lock | It fails at once, like `F_SETLK`. Retrying both would add 250 ms to each attempt of SQLite's busy handler. |
+| The `close` of an older read-only descriptor, as `/proc` showed it, ended POSIX locks | They last longer. Ending an OFD lock by mistake would lose updates, and a flush for every reader would block each exit on a paused daemon. |
+
+A cached read names no lock owner either. An `fcntl` lock therefore covers the descriptors that its process has opened, which SQLite needs, also if it is an OFD lock.
+
+A lookup no longer moves an inode whose handles look like idle SQLite connections, because one of them can have a mapping. Such a connection in WAL mode then has another inode than
+a later one, and gets "database is locked" while that is open.
+
+## A process that relies on another's lock
+
+The release commits the files of the holder and its descendants. [A sibling](bugs/sibling-file-outlasts-release.md) sends the same requests as an unrelated job, whose partial output a
+commit would publish. A lazy release (not built), which keeps the index lock and commits all drafts only when another mount asks, has the same fault under contention. It also needs a
+recall, and keeps idle locks for 30 s after a power-off. NFS commits only the locked file. [`put` and S3](bugs/lock-ignored-by-other-clients.md) ignore advisory locks as `cp` does.

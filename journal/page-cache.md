@@ -1,0 +1,107 @@
+# Every read and write through the page cache
+
+**Problem.** Release 0.2.0 used direct I/O for writers and for the first pass over a file. That lost data in two ways, without an error.
+
+- A direct read pins its destination. If that is a mapping of a file on a mount, any invalidation detaches the page, and the bytes reach no file.
+  The daemon worked around it through `/proc/TID/syscall` and `/proc/TID/mem`. Ubuntu denies both by default, so there the loss remained.
+- io_uring does not advance the position of a direct descriptor, so writes at offset -1 replaced each other.
+
+Five other rules read the caller's system call too, and each had a second path that few tests took.
+
+## What the kernel does
+
+From `fs/fuse/file.c` of Linux 5.2 and of a snapshot from about 6.17, and from a patch on the mailing list. Only 7.3 was run.
+
+| fact | consequence |
+|---|---|
+| With `FUSE_AUTO_INVAL_DATA`, `read` asks for invalid attributes first, and names its handle. | The daemon can still fail one descriptor's reads. Only the reply to that request may be cached, so that the first `read` of a descriptor shows. |
+| Mappings, `sendfile` and `splice` ask only for missing pages. | The daemon cannot tell which descriptor uses a cached page. |
+| A write is copied into the pages before its request is sent. | Its pages are wrong if the daemon refuses or moves it, or has served one of them since the copy. |
+| A partly written page that was not valid stays locked until the reply, and ends the request. Newer kernels also keep the old last page locked. | A write must not wait for an invalidation of that page, and an append can arrive in two requests. |
+| Recent kernels also end a request at a page of the source that is not resident (observed). | No rule recognizes every first part. |
+| A cached write names its thread, but no lock owner. A synchronous one is followed by an `fsync`. | `close` matches writers by process, and `O_SYNC` commits once for each call. |
+| Without `FUSE_ASYNC_DIO`, a short direct read continues through the page cache (observed; `generic_file_read_iter`). | An empty reply turns `O_DIRECT` into a cached read. |
+| A failed read-ahead is repeated for one page. | The repeat gets 2 s, or an outage would take twice the timeout. |
+
+## Options
+
+| option | result |
+|---|---|
+| Cache only read-only descriptors | Leaves both losses for `O_RDWR` and `O_DIRECT`, and needs the tracing for them. |
+| `FUSE_EXPLICIT_INVAL_DATA` (not built) | `read` no longer names its handle, so every idle descriptor from before a remote change would fail the holder of a lock, as SQLite's did in a prototype. |
+| Passthrough (not built) | Needs root and the whole file on a local disk, and no request could end a lease. |
+| Keep `O_RDWR \| O_APPEND` direct (not built) | Keeps both losses for its reads. `fcntl` can set `O_APPEND` on any descriptor, so cached appends must work anyway. |
+| Cache every append too (not built) | One path, and no zeros beside a local append. But the atomicity of every `>> log` would rest on a timer instead of on one request. |
+| **Cache all but `O_WRONLY \| O_APPEND` without `O_SYNC`** | Chosen. |
+
+### A lock holder beside an outdated descriptor
+
+A grant moves an inode to the current version. Its holder needs pages, and a descriptor that has read the old version and takes no lock must not get them.
+
+| rule | result |
+|---|---|
+| Serve no page beside any such descriptor | Never mixes versions. An idle SQLite connection or a paused `less` fails every transaction of another process. |
+| Exempt descriptors that have read SQLite's header (0.2.0) | A mapping showed a newer version than its descriptor had read. |
+| **Serve none beside one that is mapped, or has loaded a page without a `read`** | Chosen. The pages are dropped at the release, and lookups then return a new inode. `/proc/PID/maps` needs no right to trace; if it is unreadable, the descriptor counts as mapped. |
+
+What remains: while the holder has the pages, the other descriptor can start to map them, or pass them to `sendfile`. Neither sends a request. In 0.2.0 that
+needed a holder with a mapping. And a holder now gets `ESTALE` beside an outdated mapping, where its direct reads worked.
+
+### What replaced the tracing
+
+| use | now | cost |
+|---|---|---|
+| The destination of a read | No read pins it. | The rates below. |
+| `RWF_NOAPPEND` | An offset is refused if it is none of the lengths that the kernel can have, and the watchdog's `statx` shows another one. | An offset that equals such a former length is still appended. |
+| `ftruncate`, or the kernel's truncation after a failed direct write | The descriptor's flags in `/proc/TID/fdinfo`. | `ESTALE` for a direct descriptor, after another host's append. |
+| `stat` from a listing | Removed. A name from a listing would make the kernel fail `mkdir` and `O_EXCL` by itself. | `ls -l`, below. |
+| POSIX or OFD lock | [Not distinguished](locks.md#without-the-callers-system-call). | Spurious errors, no loss. |
+| `rename` or another lookup of a moved directory | Not distinguished. | `ESTALE` for a listing just after such a rename. |
+
+The last four rows are what Ubuntu's users had before.
+
+## Costs
+
+Measured: development builds, 3 peers on loopback, 5 cores of a machine at a load of about 50. Each run used a new mount and an empty cache, and the two programs alternated.
+The large file had 256 MiB. The new program also has the commit queue and the checks of modes.
+
+| workload | 0.2.0 | page cache |
+|---|---|---|
+| Sequential 128 KiB reads, MB/s | 1,480, 1,490, 1,691 | 839, 1,101, 1,240 |
+| Sequential 1 MiB reads, MB/s | 1,876, 1,788, 1,701 | 1,281, 1,387, 1,299 |
+| Random 4 KiB reads a second | 1,183, 1,282, 1,110 | 1,349, 1,069, 1,008 |
+| The same with `O_RDWR` | 1,315, 1,216, 1,500 | 750, 1,028, 1,101 |
+| Random 1 MiB reads a second | 421, 344, 364 | 344, 312, 296 |
+| Sequential 1 MiB writes, MB/s | 399, 392, 444 | 398, 417, 416 |
+| Sequential writes of 1,000 bytes, MB/s | 34, 33, 28 | 29, 24, 24 |
+| Read and overwrite 100 bytes, a second | 17,037, 19,592, 13,849 | 4,962, 3,139, 4,981 |
+| Extend by 100 bytes and read them, a second | 21,080, 25,113, 24,580 | 2,744, 1,213, 953 |
+| Files of 4 kB read a second | 540, 467, 544 | 446, 427, 544 |
+| `ls -l`, entries a second | 5,045, 5,675, 3,528 | 432, 343, 428 |
+
+In one run of 15 s, appends beside two followers that never sleep fell from 359,152 to 7,164, because each waits for those threads.
+
+Leads for speed, none built: the kernel reads ahead only 128 KiB. Each `read` of an `O_RDWR` descriptor makes a round trip to the watchdog, so that the kernel discards a new
+modification time; that reply could repeat the old time instead. An extension of a cached last page waits 2 ms to learn that the watchdog is blocked.
+
+## What the tests found
+
+- `concurrent_mounts.py` failed in 6 of 8 runs: a follower lacked an acknowledged append. A commit that moves appends recorded the change before it ended the draft, and
+  the follower's `getattr` sent the old length in between. Direct reads had hidden that. With both in one step, 5 of 5 runs of 60 s passed.
+  This probably also caused the rare `EOPNOTSUPP` for a plain append in 0.2.0, which the check of the kernel's length now excludes.
+- A wrong guess for that failure: a pending update kept the length from before a discarded draft. That is fixed too, and changed nothing in the runs.
+- Plain appends got `EOPNOTSUPP` beside `O_TRUNC`, which zeroes the kernel's length twice, and after a killed writer. Both lengths now count as possible.
+- With each new rule disabled, the tests of refused writes, failed drafts, split appends and outdated mappings fail.
+  `test_pages_that_are_loaded_again_during_a_write_have_its_bytes` does not: it provokes the stale load, but 7.3 reads those pages again by itself. The older sources do not.
+
+## What remains, and why
+
+| case | argument |
+|---|---|
+| An `O_DIRECT` read of another file system into a mapping on a mount | The mount hears nothing of the pin. `mmap` and cached writes no longer detach it, but a change of the length and the end of a lease must. |
+| [Zeros for appended bytes](bugs/cached-read-returns-zero-for-append.md) | A cached write copies before it raises the length, so it has no such window. A direct or remote append has it, and now for every reader. But each `read` beside a writer names its thread first, and the raise waits for that. With a follower at `SCHED_IDLE`, 238,000 reads beside 22,000 local and remote appends returned no zero. Storing the bytes first is impossible, because a store raises the length before it copies. |
+| [A `stat` that zeroes the next append](bugs/attribute-reply-zeroes-append.md) | The kernel discards attributes during a cached write, and a direct append beside a reader now raises the length itself. The `stat` must so stall from an append without readers until after an `open`, a second append and a read. |
+| A writeback during a cached write that extends the same page | By the patch, kernels that write back through iomap (from 6.17) zeroed the copied bytes before the daemon read them. The daemon cannot see that. On 7.3, 4,591 such writes beside a loop of `sync_file_range` lost nothing. |
+| [A split append](bugs/append-call-boundaries.md) | A request does not say whether its call continues. After one that completes a page, commits wait for 100 ms, or until its thread has run or has called `fsync` or `close`. Waiting after every append would starve them. |
+| [`sendfile` at the old end](bugs/sendfile-reports-old-end.md) | The kernel sends no request. io_uring now asks for the attributes, and is right. |
+| [`..` of a hidden `O_PATH` descriptor](bugs/moved-directory-keeps-old-parent.md) | The kernel resolves it alone. Polling every cached directory would load the index after each `find`. |
