@@ -40,9 +40,9 @@ They came from reading the code and from scenarios.
 | The mount's and the clients' last fixes | 22592f1 | A logging producer, [a lost unlock error](bugs/rename-takes-unlock-error.md), [a refused `rmdir`](bugs/refused-rmdir-publishes-partial-file.md), [`ftruncate`](bugs/hidden-caller-cannot-truncate.md) |
 | The fixes of those finds | 897976b | [A killed `mv`](bugs/killed-rename-follows-removed-lock.md), [a later holder](bugs/unlock-error-fails-later-holder.md), [a refused rename](bugs/refused-rename-publishes-partial-file.md), [a journal's removal](bugs/journal-removal-takes-unlock-error.md), [a skipped commit](bugs/unlock-error-skips-commit.md) |
 | The core: 10 histories with about 55,000 requests and 317 faults; about 12,000 whole-file reads through 19 shutdowns of a fifth of 30 to 110 peers | f5989a7 | An undone `rm -r`, [an omitted WAL](bugs/repeated-undelete-omits-journal.md), [an earlier WAL](bugs/undelete-restores-earlier-journal.md), [a subdirectory](bugs/undelete-of-subdirectory-restores-earlier-removal.md), [an older directory](bugs/undelete-prefers-older-directory.md), [a split ring](bugs/split-ring-without-seed-hides-holders.md), [a false "full"](bugs/returning-peer-makes-cluster-look-full.md) |
-| The mount in daily use | f5989a7 | [Stored mappings](bugs/unlock-commits-earlier-stores.md), [a nested lock](bugs/inner-release-takes-unlock-error.md), [repeated output](bugs/unlocks-store-output-repeatedly.md), [a shared log](bugs/unlock-makes-log-conflict.md) |
+| The mount in daily use | f5989a7 | [Stored mappings](bugs/unlock-commits-earlier-stores.md), [a nested lock](bugs/inner-release-takes-unlock-error.md), [repeated output](commit-queue.md#commits-that-no-program-asked-for), [a shared log](bugs/unlock-makes-log-conflict.md) |
 | The operator's tools and S3; the scrub | f5989a7, 1679ba0d | [A hidden time](bugs/restore-hides-modification-time.md), [a read-only backup](bugs/read-only-backup-refuses-update.md), [closed output](bugs/closed-output-stops-servers.md), [a later marker](bugs/undelete-restores-later-marker.md), [an endless pass](bugs/scrub-never-returns-to-old-chunks.md) |
-| The mount's fixes of those finds | 5e14f34f to 3245f47e | [A raised length](bugs/grant-leaves-length-of-other-inode.md), [a swapped directory](bugs/swapped-directory-fails-open.md), [a late release](bugs/late-release-skips-writeback.md), [a child process](bugs/child-process-commits-mapping.md) |
+| The mount's fixes of those finds | 5e14f34f to 3245f47e | [A raised length](bugs/grant-leaves-length-of-other-inode.md), [a swapped directory](bugs/swapped-directory-fails-open.md), [a late release](bugs/late-release-skips-writeback.md), [a child process](commit-queue.md#commits-that-no-program-asked-for) |
 | The index's fixes | 5e14f34f to 1436534f | [A rejecting seed](bugs/rejecting-seed-ends-upload.md), [a deleted volume in use](bugs/forced-recovery-deletes-used-volume.md), [an abandoned group](bugs/abandoned-group-accepts-writes.md) |
 | The commands' fixes | 96eee040 to 1436534f | [A job's stub](bugs/undelete-prefers-recreated-file.md), a divided removal, [a skipped link](bugs/undelete-omits-files-below-skipped-link.md), [a first](bugs/undelete-omits-journal-of-first-database.md), [a second database](bugs/undelete-restores-journal-of-second-database.md), a recreated directory, [a slow scrub](bugs/growth-delays-scrub.md) |
 | The final product code | f13b74d8 | [A returned directory](bugs/returned-directory-fails-rename.md), [an unrelated rename](bugs/unrelated-rename-fails-open.md), [a first listing](bugs/renamed-alias-fails-listing.md), a long `rm -r`, one restored file, [a moved founder](bugs/retirement-skips-moved-founder.md), [an endless `retire`](bugs/retirement-starts-group-without-quorum.md), [a refused append](bugs/append-is-taken-for-noappend.md) |

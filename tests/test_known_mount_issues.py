@@ -90,15 +90,6 @@ def test_asynchronous_write_in_more_parts_than_max_background_completes(
         assert write.result(TIMEOUT_S) == 8 * MIB
 
 
-@expect_failure(reason="a child's `close` of an inherited descriptor looks like any other")
-def test_child_process_commits_no_mapping_of_its_parent(directory, second_directory):
-    directory.write_remote("file", b"a")
-    with open(directory / "file", "r+b") as file, map_without_descriptor(file.fileno(), 1) as data:
-        data[0] = b"b"
-        subprocess.run(["true"], check=True)
-        check_equal((second_directory / "file").read_bytes(), b"a")
-
-
 @expect_failure(reason="the restart of the rename is taken for the repeat of a revalidation")
 def test_directory_that_returns_to_a_name_that_it_once_took_can_be_renamed(
     cluster, second_directory, prefix, tmp_path

@@ -85,6 +85,14 @@ def host(cluster, prefix, tmp_path) -> Host:
     return Host(cluster, tmp_path, create_directory(cluster, tmp_path / "mount", prefix))
 
 
+def create_user(host: Host, name: str, file_name: str) -> Path:
+    """Return a new credential that can write to /data."""
+    path = host.root / f"{file_name}.pem"
+    host.cluster.run("credential", "create", "--role", "user", "--name", name, "--output", path)
+    host.cluster.run("volume", "grant", "data", name, "--access", "write")
+    return path
+
+
 def close_in_outage(*descriptors: int) -> None:
     for descriptor in descriptors:
         with expect_errno(errno.EIO):
@@ -165,6 +173,27 @@ def test_append_is_applied_once_after_a_kill_during_its_close(host):
     assert host.directory.read_remote("log") == b"savednew"
 
 
+@pytest.mark.parametrize("has_same_key", [True, False])
+def test_applied_append_is_not_repeated_from_its_record(host, prefix, has_same_key):
+    """Links keep the files as a kill between the commit and their removal would leave them."""
+    first, second = create_user(host, prefix, "first"), create_user(host, prefix, "second")
+    host.directory.write_remote("log", b"saved")
+    with host.mount("--credential", first, timeout_s=30), ThreadPoolExecutor(1) as pool:
+        descriptor = host.write_file("log", os.O_APPEND)
+        with host.pause_peers():
+            closing = pool.submit(os.close, descriptor)
+            wait_until(lambda: list(host.cache.rglob("*.commit")), "the record of the commit")
+            paths = [*host.cache.rglob("*.commit"), *host.cache.rglob("*.data")]
+            for path in paths:
+                os.link(path, host.root / path.name)
+        closing.result()
+    for path in paths:
+        os.rename(host.root / path.name, path)
+    with host.mount("--credential", first if has_same_key else second):
+        assert len(host.wait_for_queue()) == (0 if has_same_key else 1)
+    assert host.directory.read_remote("log") == b"savednew"
+
+
 def test_commit_with_an_unknown_outcome_is_not_repeated(host):
     """An empty file needs no holder, so its request reaches the two running voters."""
     directory = host.directory
@@ -202,11 +231,7 @@ def test_queued_commit_replaces_no_later_version(host):
 
 
 def test_mount_takes_no_commit_of_a_running_mount_or_of_another_user(host, prefix):
-    credential = host.root / "user.pem"
-    host.cluster.run(
-        "credential", "create", "--role", "user", "--name", prefix, "--output", credential
-    )
-    host.cluster.run("volume", "grant", "data", prefix, "--access", "write")
+    credential = create_user(host, prefix, "user")
     with host.mount(timeout_s=1) as daemon:
         descriptor = host.write_file("file", os.O_CREAT)
         with ExitStack() as pause:
@@ -310,6 +335,17 @@ def test_open_and_queued_files_outlast_a_power_cut(host):
         host.run_recovery("store", failed["name"])
         assert directory.read_remote("log") == b"savednew"
         assert list_recovery_files(host.cache) == []
+
+
+def test_sync_of_the_mount_point_keeps_an_open_file_without_publishing_it(host):
+    with host.mount() as daemon:
+        descriptor = host.write_file("file", os.O_CREAT)
+        root = os.open(host.root / "mount", os.O_RDONLY)
+        os.fsync(root)
+        kill_daemon(daemon, descriptor, root)
+    [failed] = host.list_unsaved()
+    assert Path(failed["local_path"]).read_bytes() == b"new"
+    assert not host.directory.has_remote("file")
 
 
 def test_mount_continues_after_its_cache_directory_is_emptied(host):

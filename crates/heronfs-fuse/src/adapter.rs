@@ -16,7 +16,7 @@ use rustix::fs::OFlags;
 use crate::credentials::Credentials;
 use crate::dispatcher::Dispatcher;
 use crate::draft::{Caller, WriteOrigin};
-use crate::inode_table::Location;
+use crate::inode_table::{Location, ROOT_INODE};
 use crate::interruption::ChangeTarget;
 use crate::lock_requests::LockArguments;
 use crate::lock_table::Holder;
@@ -463,9 +463,17 @@ impl Filesystem for Dispatcher {
         reply.ok();
     }
 
-    /// Every change of a directory is acknowledged before its system call returns.
-    fn fsyncdir(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
-        reply.ok();
+    /// Every change of a directory is acknowledged before its system call returns. The root stands for
+    /// the whole mount, because most kernels send no `syncfs`.
+    fn fsyncdir(
+        &self,
+        request: &Request,
+        inode: INodeNo,
+        _: FileHandle,
+        _: bool,
+        reply: ReplyEmpty,
+    ) {
+        if inode.0 == ROOT_INODE { self.syncfs(request, inode, reply) } else { reply.ok() }
     }
 
     fn syncfs(&self, request: &Request, _: INodeNo, reply: ReplyEmpty) {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use fuser::LockOwner;
 use heronfs_client::DirectoryReservation;
 use heronfs_proto::BootTime;
-use heronfs_proto::index::UnixTime;
+use heronfs_proto::index::{OpenFileCommit, UnixTime};
 use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
 
@@ -54,6 +54,8 @@ pub(crate) struct Draft {
     pub awaits_close: bool,
     /// The unreleased handles whose `open` created or truncated the file, by their IDs.
     pub openers: BTreeMap<u64, Opener>,
+    /// Set for its commit, if that or the last one is implicit.
+    pub open_file: Option<OpenFileCommit>,
     /// Keeps an S3 object from replacing the directory of a new file.
     pub directory_reservation: Option<DirectoryReservation>,
 }

@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
 use heronfs_client::{
-    Attributes, Client, Condition, Entry, Error, ErrorKind, File, Name, OpenOptions, RemotePath,
-    Result, Splice, StoredContent, Upload, VersionId, WriteOptions,
+    Client, Condition, Entry, Error, ErrorKind, File, Name, OpenOptions, RemotePath, Result,
+    Splice, StoredContent, Upload, VersionId, WriteOptions,
 };
 use heronfs_proto::index::{IndexError, Query};
 use heronfs_proto::{BLOCK_BYTES, BootTime};
@@ -357,14 +357,14 @@ impl DraftContent {
         &self,
         client: &Client,
         path: &RemotePath,
-        attributes: Attributes,
+        options: WriteOptions,
     ) -> Result<Entry> {
         let read_range = |range: Range<u64>| {
             let mut buffer = vec![0; (range.end - range.start) as usize];
             let result = self.spool.read_at(self.base.length + range.start, &mut buffer);
             std::future::ready(result.map(|_| buffer.into()).map_err(describe_read_error))
         };
-        client.append(path, self.get_spooled_bytes(), read_range, attributes).await
+        client.append_with_options(path, self.get_spooled_bytes(), read_range, options).await
     }
 
     /// Commits this truncation of `known`, which only appends have followed, as the bytes that other
@@ -374,14 +374,14 @@ impl DraftContent {
         client: &Client,
         path: &RemotePath,
         known: &Entry,
-        attributes: Attributes,
+        options: WriteOptions,
     ) -> Result<Entry> {
         let deadline = BootTime::now() + client.timeout();
         loop {
             let file = client.open(path, OpenOptions::default()).await?;
             let (path, current) = (file.node_path(), file.entry());
             if known.size == 0 {
-                return self.append_to_file(client, &path, attributes).await;
+                return self.append_to_file(client, &path, options).await;
             }
             if !current.extends(known) || BootTime::now() > deadline {
                 return Err(Error::Stale { path: path.to_string(), version: known.version });
@@ -397,8 +397,8 @@ impl DraftContent {
             }
             let mut stored = upload.finish().await?;
             stored.is_whole_file = false;
-            let (condition, attributes) = (Condition::Version(current.version), attributes.clone());
-            let options = WriteOptions { condition, attributes, ..WriteOptions::default() };
+            let condition = Condition::Version(current.version);
+            let options = WriteOptions { condition, ..options.clone() };
             match client.commit(&path, stored, options).await {
                 Err(Error::Index(IndexError::VersionMismatch { .. })) => {}
                 result => return result,

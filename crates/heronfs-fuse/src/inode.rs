@@ -8,7 +8,7 @@ use std::time::Duration;
 use fuser::Errno;
 use heronfs_client::{Entry, File, Name, NameReservation, RemotePath, VersionId};
 use heronfs_proto::BootTime;
-use heronfs_proto::index::UnixTime;
+use heronfs_proto::index::{OpenFileId, UnixTime};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::appends::PartialAppend;
@@ -52,6 +52,8 @@ pub(crate) struct InodeState {
     /// Where a new file will be committed.
     pub creation: Option<Creation>,
     pub draft: Option<Draft>,
+    /// Present while no program has asked for `entry`, which the next commit then does not retain.
+    pub implicit_commit_id: Option<OpenFileId>,
     /// `entry`, opened. It is kept while a handle is.
     pub file: Option<File>,
     /// `file` stays readable although the index has removed it.
@@ -182,6 +184,7 @@ impl Inode {
             received_at: BootTime::now(),
             creation: None,
             draft: None,
+            implicit_commit_id: None,
             file: None,
             is_held: false,
             is_unlinked: false,

@@ -136,7 +136,8 @@ impl Client {
         let base = self.open(path, OpenOptions::default()).await?;
         // The commit keeps the attributes that the file has by then.
         let attributes = Attributes::default();
-        self.append_to(&base, 0, &|_| future::ok(Bytes::new()), attributes).await.map(drop)
+        let options = crate::WriteOptions { attributes, ..Default::default() };
+        self.append_to(&base, 0, &|_| future::ok(Bytes::new()), options).await.map(drop)
     }
 
     /// Sends `request` to each of `peers`, and returns the replies in the same order.

@@ -29,11 +29,23 @@ impl Client {
         read_range: impl Fn(Range<u64>) -> Read,
         attributes: Attributes,
     ) -> Result<Entry> {
+        let options = WriteOptions { attributes, ..WriteOptions::default() };
+        self.append_with_options(path, length, read_range, options).await
+    }
+
+    /// Like [`Self::append`]. The `condition` and `create_parents` of `options` have no effect.
+    pub async fn append_with_options<Read: Future<Output = Result<Bytes>>>(
+        &self,
+        path: &RemotePath,
+        length: u64,
+        read_range: impl Fn(Range<u64>) -> Read,
+        options: WriteOptions,
+    ) -> Result<Entry> {
         let mut base = self.open(path, OpenOptions::default()).await?;
         let (mut max_delay, mut unconfirmed_since) = (Duration::ZERO, None);
         loop {
             let started_at = BootTime::now();
-            let error = match self.append_to(&base, length, &read_range, attributes.clone()).await {
+            let error = match self.append_to(&base, length, &read_range, options.clone()).await {
                 Ok(entry) => return Ok(entry),
                 Err(error) => error,
             };
@@ -82,7 +94,7 @@ impl Client {
         base: &File,
         length: u64,
         read_range: &impl Fn(Range<u64>) -> Read,
-        attributes: Attributes,
+        options: WriteOptions,
     ) -> Result<Entry> {
         let (path, base_size) = (base.node_path(), base.entry().size);
         let (base_range, file_range) = (0..base_size, 0..base_size + length);
@@ -117,11 +129,7 @@ impl Client {
             content.set_splice(splice);
         }
         let condition = Condition::AppendTo(base.entry().version);
-        self.commit(
-            &path,
-            content,
-            WriteOptions { condition, create_parents: false, attributes, open_file: None },
-        )
-        .await
+        self.commit(&path, content, WriteOptions { condition, create_parents: false, ..options })
+            .await
     }
 }

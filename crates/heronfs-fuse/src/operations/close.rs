@@ -5,6 +5,7 @@ use std::sync::Arc;
 use fuser::{Errno, LockOwner};
 use heronfs_client::Error;
 
+use super::commit::CommitCause;
 use super::{Descriptor, FileSystem};
 use crate::draft::Caller;
 use crate::errno::Result;
@@ -83,7 +84,12 @@ impl FileSystem {
             has_writes_of(state, handle_id, caller)
                 || (!may_have_duplicate && find_only_opener(state, handle_id).is_some())
         };
-        self.commit_if(inode, is_due).await
+        // The kernel names no process for a store, so even a child's `exec` commits those of a mapping.
+        let is_requested = opener.is_some() || inode.lock_state().writers.contains(caller);
+        let cause = if is_requested { CommitCause::Requested } else { CommitCause::Implicit };
+        let result = self.commit_for_cause_if(inode, cause, is_due).await;
+        inode.lock_state().implicit_commit_id.take_if(|_| is_requested);
+        result
     }
 
     /// Serves `fsync`, which commits the writes through every descriptor of the file.
@@ -165,7 +171,14 @@ impl FileSystem {
         };
         if handle.is_some_and(|handle| handle.is_writer) {
             let _registration = self.register_release(&inode, handle_id);
-            self.commit_if(&inode, is_abandoned).await?;
+            let has_stores =
+                inode.lock_state().draft.as_ref().is_some_and(|it| it.has_anonymous_writes);
+            let result = self.commit_if(&inode, is_abandoned).await;
+            inode.lock_state().implicit_commit_id = None;
+            if result.is_err() && has_stores {
+                self.record_failed_release(&inode);
+            }
+            result?;
         }
         Ok(())
     }
@@ -176,6 +189,15 @@ impl FileSystem {
         inode: &Arc<Inode>,
         is_due: impl Fn(&InodeState) -> bool,
     ) -> Result<()> {
+        self.commit_for_cause_if(inode, CommitCause::Requested, is_due).await
+    }
+
+    pub(super) async fn commit_for_cause_if(
+        &self,
+        inode: &Arc<Inode>,
+        cause: CommitCause,
+        is_due: impl Fn(&InodeState) -> bool,
+    ) -> Result<()> {
         if !is_due(&inode.lock_state()) {
             return Ok(());
         }
@@ -183,7 +205,7 @@ impl FileSystem {
         if !is_due(&locked.lock_state()) {
             return Ok(());
         }
-        self.commit_draft(&mut locked).await
+        self.commit_draft_for(&mut locked, cause).await
     }
 
     /// Precedes a reply after which only a release may be left to commit a draft.

@@ -6,7 +6,7 @@ use fuser::Errno;
 use heronfs_client::{
     Attributes, Client, Condition, Entry, Error, ErrorKind, RemotePath, StoredContent, WriteOptions,
 };
-use heronfs_proto::index::{IndexError, UnixTime};
+use heronfs_proto::index::{IndexError, OpenFileCommit, OpenFileId, UnixTime};
 use heronfs_proto::{BLOCK_BYTES, BootTime};
 
 use super::FileSystem;
@@ -20,6 +20,15 @@ use crate::watchdog::Message;
 
 /// A version whose upload ends later than this after its last change gets the time of its commit.
 const MAX_COMMIT_DELAY: Duration = Duration::from_millis(20);
+
+/// Why a draft is committed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum CommitCause {
+    /// A program has asked for this version, so it is retained.
+    Requested,
+    /// The mount needs it, or cannot tell. The file's next commit replaces it without retention.
+    Implicit,
+}
 
 enum Publication {
     /// The draft is this version.
@@ -60,15 +69,33 @@ pub(super) fn build_options(
     };
     let mode = draft.mode.or(state.creation.as_ref().map(|_| state.entry.mode));
     let attributes = Attributes { mode, ..build_attributes(draft) };
-    WriteOptions { condition, create_parents: false, attributes, open_file: None }
+    WriteOptions { condition, create_parents: false, attributes, open_file: draft.open_file }
 }
 
 impl FileSystem {
     /// Commits the inode's draft, if it has one. Success means that it is acknowledged.
     pub(super) async fn commit_draft(&self, locked: &mut LockedInode<'_>) -> Result<()> {
+        self.commit_draft_for(locked, CommitCause::Requested).await
+    }
+
+    /// Like [`Self::commit_draft`], for a commit that no program has asked for.
+    pub(super) async fn commit_draft_implicitly(&self, locked: &mut LockedInode<'_>) -> Result<()> {
+        self.commit_draft_for(locked, CommitCause::Implicit).await
+    }
+
+    pub(super) async fn commit_draft_for(
+        &self,
+        locked: &mut LockedInode<'_>,
+        cause: CommitCause,
+    ) -> Result<()> {
+        let is_implicit = cause == CommitCause::Implicit;
         let draft = {
-            let state = locked.lock_state();
-            state.draft.clone().filter(|_| !state.is_unlinked)
+            let mut state = locked.lock_state();
+            let draft = state.draft.clone().filter(|_| !state.is_unlinked);
+            let last_id = state.implicit_commit_id.take_if(|_| !is_implicit || draft.is_some());
+            let id = last_id.or_else(|| is_implicit.then(|| OpenFileId(rand::random())));
+            let open_file = id.map(|open_file_id| OpenFileCommit { open_file_id, is_implicit });
+            draft.map(|draft| Draft { open_file, ..draft })
         };
         let Some(draft) = draft else { return Ok(()) };
         let (_commit_token, started_at) = (self.commits.token(), BootTime::now());
@@ -116,6 +143,8 @@ impl FileSystem {
         self.set_version(locked, entry, started_at);
         let mut state = locked.lock_state();
         state.finish_draft();
+        let open_file = draft.open_file.filter(|_| is_implicit && state.has_writers());
+        state.implicit_commit_id = open_file.map(|it| it.open_file_id);
         state.handles.values_mut().for_each(|handle| handle.has_read_draft = false);
         Ok(())
     }
@@ -179,8 +208,8 @@ impl FileSystem {
                     error
                 }
                 Err(Error::Stale { .. }) if can_follow_appends(draft) => {
-                    let attributes = build_attributes(draft);
-                    let result = content.append_behind_appends(client, &path, &known, attributes);
+                    let options = WriteOptions { attributes: build_attributes(draft), ..options };
+                    let result = content.append_behind_appends(client, &path, &known, options);
                     return result.await.map(Publication::Append);
                 }
                 // A discarded base fails before the condition is checked.
@@ -263,7 +292,8 @@ impl FileSystem {
         let (length, mut attributes) = (content.get_spooled_bytes(), build_attributes(draft));
         // After a long upload, the index knows the time of the commit.
         attributes.modified.take_if(|_| !draft.is_time_set && length > BLOCK_BYTES as u64);
-        content.append_to_file(client, path, attributes).await.map(Publication::Append)
+        let options = WriteOptions { attributes, open_file: draft.open_file, ..Default::default() };
+        content.append_to_file(client, path, options).await.map(Publication::Append)
     }
 
     /// Follows the append that made `entry`, and fails the readers for which bytes have changed.

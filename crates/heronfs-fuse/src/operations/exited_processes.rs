@@ -5,14 +5,20 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
+use fuser::Errno;
 use heronfs_proto::BootTime;
 use parking_lot::Mutex;
 use tokio_util::sync::DropGuard;
 
 use super::FileSystem;
+use crate::errno::Result;
 use crate::inode::{Inode, InodeState};
 use crate::running_operations::RunningOperations;
+
+/// A change of a directory that comes later than this after a failed release is not that job's.
+const FAILURE_REPORT_PERIOD: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct UnawaitedCommits {
@@ -22,6 +28,8 @@ pub(super) struct UnawaitedCommits {
     releases: RunningOperations<()>,
     /// The flushes and the unlocks whose callers were killed, by the time of their `EINTR`.
     interrupted_closes: RunningOperations<BootTime>,
+    /// By the inode number of a directory, when a release has failed to commit a mapping in it.
+    failure_times: Mutex<HashMap<u64, BootTime>>,
 }
 
 struct FlushedHandle {
@@ -58,6 +66,31 @@ impl FileSystem {
         registration
     }
 
+    /// Follows a release of `inode` that has failed to commit stores. No call of their process can report
+    /// that, so the next change in its directory does, which is probably the job's marker.
+    pub(super) fn record_failed_release(&self, inode: &Inode) {
+        let (now, location) = (BootTime::now(), self.lock_inodes().get_location(inode.number));
+        // A queued commit holds back the changes by itself.
+        if let Ok(location) = location
+            && self.queue.list_commits(&inode.volume).is_empty()
+        {
+            let mut times = self.unawaited_commits.failure_times.lock();
+            times.retain(|_, time| now - *time < FAILURE_REPORT_PERIOD);
+            times.insert(location.parent, now);
+        }
+    }
+
+    /// Fails once after [`Self::record_failed_release`] for a file in the directory `inode_number`.
+    pub(super) fn report_failed_release(&self, inode_number: u64) -> Result<()> {
+        let time = self.unawaited_commits.failure_times.lock().remove(&inode_number);
+        if time.is_none_or(|time| BootTime::now() - time >= FAILURE_REPORT_PERIOD) {
+            return Ok(());
+        }
+        let path = self.lock_inodes().describe_path(inode_number);
+        tracing::warn!(path, "returning EIO, because a mapped file in this directory is not saved");
+        Err(Errno::EIO)
+    }
+
     /// Makes later changes wait until the result is dropped.
     pub(crate) fn register_interrupted_close(&self) -> DropGuard {
         self.unawaited_commits.interrupted_closes.register_operation(BootTime::now())
@@ -76,7 +109,7 @@ impl FileSystem {
     }
 
     async fn wait_for_unawaited_commits(&self, own_inode: Option<&Inode>, can_write_back: bool) {
-        let UnawaitedCommits { flushed_handles, releases, interrupted_closes } =
+        let UnawaitedCommits { flushed_handles, releases, interrupted_closes, .. } =
             &self.unawaited_commits;
         let (started_at, mut handles) = (BootTime::now(), Vec::new());
         for (&handle_id, handle) in &*flushed_handles.lock() {

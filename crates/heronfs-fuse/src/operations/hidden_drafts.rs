@@ -11,6 +11,7 @@ use heronfs_client::{Entry, Name};
 use heronfs_proto::BootTime;
 
 use super::FileSystem;
+use super::commit::CommitCause;
 use crate::draft::DraftKind;
 use crate::draft_content::can_replace;
 use crate::inode::{Inode, InodeState};
@@ -66,7 +67,8 @@ impl FileSystem {
         }
         for other in &others {
             // Their writers report a failure.
-            let _ = Box::pin(self.commit_if(other, is_hidden)).await;
+            let _ =
+                Box::pin(self.commit_for_cause_if(other, CommitCause::Implicit, is_hidden)).await;
         }
         true
     }

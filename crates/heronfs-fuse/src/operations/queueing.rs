@@ -158,7 +158,7 @@ impl FileSystem {
         Ok(())
     }
 
-    /// Serves `syncfs` and `sync`: closed files are committed, and open ones outlast a power cut.
+    /// Serves `syncfs`, and an `fsync` of the root: closed files are committed, and open ones outlast a power cut.
     /// It commits none of those, because any program on the host would so publish partial files.
     pub(crate) async fn sync_file_system(self: &Arc<Self>) -> Result<()> {
         self.wait_for_exited_processes(None).await;
@@ -237,6 +237,7 @@ impl FileSystem {
         // The root has no inode, and refuses every change.
         let Ok(inode) = self.get_inode(inode_number) else { return Ok(()) };
         self.wait_for_exited_processes(None).await;
+        self.report_failed_release(inode_number)?;
         self.queue.wait_for_volume(&inode.volume).await.map_err(translate_error)
     }
 

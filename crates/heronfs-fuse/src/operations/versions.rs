@@ -186,7 +186,7 @@ impl FileSystem {
                     self.set_version(locked, entry.clone(), requested_at);
                 }
                 // The writers report a failure. Either way the draft is gone.
-                Some(DraftKind::Append) => _ = self.commit_draft(locked).await,
+                Some(DraftKind::Append) => _ = self.commit_draft_implicitly(locked).await,
                 Some(_) => return false,
             }
         }

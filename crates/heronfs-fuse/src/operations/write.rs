@@ -217,7 +217,7 @@ impl FileSystem {
         let mut locked = inode.lock_content().await;
         if get_spooled_bytes(&locked.lock_state()) > 0 {
             // The writers of that file report a failure.
-            let _ = self.commit_draft(&mut locked).await;
+            let _ = self.commit_draft_implicitly(&mut locked).await;
         }
         true
     }

@@ -38,7 +38,8 @@ pub(crate) async fn replay_commit(
         let condition = match (description.expectation, &current) {
             (_, Ok(entry)) if is_append && description.has_writes && entry.is_file() => {
                 let path = RemotePath::from_node(target.volume.clone(), entry.node_id());
-                return content.append_to_file(client, &path, attributes).await.map(Some);
+                let options = WriteOptions { attributes, ..WriteOptions::default() };
+                return content.append_to_file(client, &path, options).await.map(Some);
             }
             (Expectation::Version(version), Ok(entry)) if entry.version == version => {
                 match content.starts_with(entry) {

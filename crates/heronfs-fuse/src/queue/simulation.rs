@@ -156,7 +156,9 @@ struct Simulation {
     /// The drafts that must end in the index or as recovery files.
     promised: BTreeSet<u64>,
     /// Those of `closed` that have a reason to become recovery files.
-    expired: BTreeSet<u64>,
+    excused: BTreeSet<u64>,
+    /// The drafts that have left the queue after a refusal, so that later changes have passed them.
+    refused: BTreeSet<u64>,
 }
 
 fn build_data(number: u64) -> Vec<u8> {
@@ -259,10 +261,16 @@ impl Simulation {
                         Some(true) => return record.remove().map(|()| true),
                         Some(false) => record.set_request(None)?,
                         None => {
-                            self.expired.insert(record.disk.1);
+                            self.excused.insert(record.disk.1);
                             return self.recover_draft(record).map(|()| true);
                         }
                     }
+                }
+                Step::Send if self.draw(10) == 0 => {
+                    self.excused.insert(record.disk.1);
+                    self.recover_draft(record)?;
+                    self.refused.insert(record.disk.1);
+                    return Ok(true);
                 }
                 Step::Send if self.send_request(record)? => return record.remove().map(|()| true),
                 Step::Send => return Ok(false),
@@ -371,7 +379,8 @@ fn run_simulation(seed: u64) -> (usize, usize) {
         draft_count: 0,
         closed: Vec::new(),
         promised: BTreeSet::new(),
-        expired: BTreeSet::new(),
+        excused: BTreeSet::new(),
+        refused: BTreeSet::new(),
     };
     (0..STEP_COUNT).for_each(|_| simulation.run_step());
     {
@@ -383,7 +392,7 @@ fn run_simulation(seed: u64) -> (usize, usize) {
     while simulation.schedule.poll_timeout().is_some() {
         simulation.run_queue().unwrap();
     }
-    let Simulation { closed, promised, expired, world, .. } = simulation;
+    let Simulation { closed, promised, excused, refused, world, .. } = simulation;
     let world = &mut *world.borrow_mut();
     for (nonce, number) in std::mem::take(&mut world.delayed_requests) {
         world.deliver_request(nonce, number);
@@ -393,7 +402,11 @@ fn run_simulation(seed: u64) -> (usize, usize) {
         let is_kept = applied.contains(number) || recovered.contains(number);
         assert!(is_kept, "seed {seed}: draft {number} is lost");
     }
-    let expected = closed.iter().filter(|it| !expired.contains(it) || applied.contains(it));
+    assert!(
+        applied.iter().all(|it| !refused.contains(it)),
+        "seed {seed}: a refused draft is applied"
+    );
+    let expected = closed.iter().filter(|it| !excused.contains(it) || applied.contains(it));
     let actual = applied.iter().filter(|number| closed.contains(number));
     assert_eq!(Vec::from_iter(actual), Vec::from_iter(expected), "seed {seed}: wrong commits");
     (applied.len(), recovered.len())

@@ -11,12 +11,12 @@ use heronfs_proto::index::IndexError;
 
 use super::deadlocks::CycleProbe;
 use super::fairness::MARKER_DELAY;
-use super::outage::is_outage;
 use super::{FileReference, FileSystem, ObservedVersion, get_lock_target};
 use crate::errno::{Result, translate_node_error};
 use crate::inode::{Inode, LockUse};
 use crate::interruption::Interruption;
 use crate::lock_table::{Lock, WHOLE_FILE, Waiter};
+use crate::queue::is_outage;
 use crate::ranges::intersect_ranges;
 
 /// The index is polled at a random interval below a bound that doubles between these.

@@ -60,7 +60,7 @@ impl FileSystem {
             Some(build_options(&state, draft, content))
                 .filter(|options| !draft.has_writes && options.condition == Condition::NoEntry)
         };
-        let Some(options) = options else { return self.commit_draft(&mut locked).await };
+        let Some(options) = options else { return self.commit_draft_implicitly(&mut locked).await };
         // If another client has created the name, it may hold the lock, so its file is not changed.
         let (path, requested_at) = (inode.get_path(), BootTime::now());
         let (entry, is_created) = loop {
@@ -183,7 +183,7 @@ impl FileSystem {
                 let draft_kind = locked.lock_state().get_draft_kind();
                 if draft_kind.is_some_and(|kind| kind != DraftKind::Replacement) {
                     // These writes were made without a lock. Their writers report a conflict.
-                    let _ = self.commit_draft(&mut locked).await;
+                    let _ = self.commit_draft_implicitly(&mut locked).await;
                 } else {
                     self.replace_version(&mut locked, file.entry(), requested_at);
                 }

@@ -7,10 +7,10 @@ use heronfs_client::{Error, LockMode, NodeLock};
 use heronfs_proto::index::{IndexError, LOCK_RENEWAL_INTERVAL};
 
 use super::FileSystem;
-use super::outage::is_outage;
 use crate::errno::{Result, translate_error};
 use crate::inode::Inode;
 use crate::lock_table::{LockTarget, WHOLE_FILE};
+use crate::queue::is_outage;
 use crate::watchdog::Message;
 
 impl FileSystem {

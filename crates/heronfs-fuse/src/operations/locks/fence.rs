@@ -11,13 +11,13 @@ use heronfs_proto::index::IndexError;
 
 use super::holders::{Holders, Relation};
 use super::mappings::LastClose;
-use super::outage::is_outage;
 use super::{FileSystem, LockedFile, MountLocks, get_lock_target};
 use crate::errno::{Result, translate_error};
 use crate::inode::{Inode, InodeState};
 use crate::inode_table::Location;
 use crate::lock_table::{Lock, LockTarget};
 use crate::processes::{read_ancestry, read_process_id};
+use crate::queue::is_outage;
 
 /// Exists from an exclusive grant until the file has no exclusive lock, not even a lost one.
 pub(super) struct Fence {
@@ -340,7 +340,7 @@ impl FileSystem {
         let error = match (node_lock.is_lost_for(&inode.volume), must_fail) {
             (true, _) => IndexError::LockLost.into(),
             (false, true) => build_order_error(),
-            (false, false) => return self.commit_draft(&mut locked).await,
+            (false, false) => return self.commit_draft_implicitly(&mut locked).await,
         };
         Err(self.fail_draft(&mut locked, error).await)
     }

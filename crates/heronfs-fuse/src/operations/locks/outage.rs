@@ -4,10 +4,11 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use heronfs_client::{Error, ErrorKind, Name};
+use heronfs_client::{Error, Name};
 use parking_lot::Mutex;
 
 use super::FileSystem;
+use crate::queue::is_outage;
 
 /// A call that takes this long starts an outage.
 const OUTAGE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -15,10 +16,6 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The volumes in an outage. One task for each probes its index.
 pub(super) type WriteOutages = Arc<Mutex<HashSet<Name>>>;
-
-pub(super) fn is_outage(error: &Error) -> bool {
-    matches!(error.kind(), ErrorKind::Unavailable | ErrorKind::OutcomeUnknown)
-}
 
 impl FileSystem {
     /// Returns whether the index of `volume` accepts a write within [`OUTAGE_TIMEOUT`].

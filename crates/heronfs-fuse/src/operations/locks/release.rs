@@ -7,11 +7,11 @@ use std::time::Duration;
 use heronfs_client::{Error, LockMode, NodeLock};
 use heronfs_proto::index::IndexError;
 
-use super::outage::is_outage;
 use super::{FileReference, FileSystem, get_lock_target};
 use crate::errno::{Result, translate_error};
 use crate::inode::Inode;
 use crate::lock_table::{Holder, Lock, WHOLE_FILE};
+use crate::queue::is_outage;
 
 /// A release that the index has not confirmed is repeated at this interval.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);

@@ -1,0 +1,114 @@
+# The mount's commit queue
+
+**Problem.** In 0.2.0 a draft was an unnamed file, and a failed commit moved it to the recovery directory. Scripts showed four losses:
+
+- `python job > result` ended in an outage and exited 0. The file never appeared.
+- A line in an open log was nowhere 65 s later, after a kill of the daemon.
+- A job filled a mapping after its `close`. Another host saw the job's marker, and read zeros.
+- A writer with `O_TRUNC` erased another host's fsynced appends, without an error.
+
+[The architecture page](../docs/architecture/commit-queue.md) has the result.
+
+## What happens to a commit in an outage
+
+| option | outcome |
+|---|---|
+| Block the `close` until the outage ends | Rejected. A process that is exiting takes no signal, and a crash of the daemon still loses the file. |
+| Return success, and commit later | Rejected. A successful `close` is an acknowledgement. |
+| Keep the draft in its inode, and retry | Rejected. A later write, rename or unlink would have to cancel or merge the retry, and the next mount has no inode, so it would need a second path. |
+| Return `EIO`, and queue the draft without its inode | Chosen. One replay serves this mount, the next one and `recovery store`. Later changes wait, so nothing is merged. |
+
+The cost of waiting is that one stuck commit, such as an edit of a file whose holders are all off, stops the mount's changes in that volume.
+`recovery discard` ends that. A full cluster counts as a refusal, or the queue would hold back the `rm` that frees the space.
+
+Reads do not wait for the whole queue, because an index of 3 with one voter off answers them for as long as it refuses writes. Only the lookup of a
+queued file waits: `n=$(cat counter)` must not read the version before it.
+
+## No `fsync` in a normal `close`
+
+The request ID must be on the disk before the request is sent, or a later mount appends twice. A sync there would add local disk flushes to every file.
+But a power cut during a `close` also ends its process, so nobody relies on that file yet. Only a kill of the daemon must be survived, and the page cache
+does that. The record therefore names its boot, and is synced only when it is queued, before the `EIO`.
+
+Rejected: one request ID that is chosen at the `close` and recorded once. The index keeps outcomes for 10 minutes on a busy volume, so a laptop that was
+offline overnight would get a recovery file for a request that it never sent. For the same reason an attempt first probes the log, and a request that is
+known not to be applied is erased from the record.
+
+Measured with development builds, 5 peers on tmpfs, the spool on ext4, 4 cores of a loaded Xeon host. Each figure is the median time to create, write and
+close a file of 4 KiB, of 600 files; the builds alternated every 15 files.
+
+| build | 5 rounds, µs | median |
+|---|---|---|
+| 0.2.0 | 3,877; 3,952; 3,906; 3,850; 4,029 | 3,906 |
+| Named spool files, no commit record; also the checks of modes | 4,089; 4,119; 4,000; 4,052; 4,116 | 4,089 |
+| With the record, as merged | 4,106; 4,210; 4,025; 4,134; 4,227 | 4,134 |
+| The same, with the request ID written on the runtime's worker | 4,121; 4,160; 4,036; 4,181; 4,209 | 4,160 |
+
+The record costs about 1%, and all changes together 6%. The last row gains nothing and would let a frozen disk block a worker, so it was dropped.
+The system calls alone take 154 µs, against 49 µs for an unnamed file. A sequential write of 128 MiB is unchanged: 313, 288, 327, 351 and 345 MB/s
+before, and 317, 298, 342, 349 and 330 after. It is shorter than the 5 s after which a checkpoint syncs a spool.
+
+## Whose commits
+
+One queue for each mount point would strand the commits of a batch job whose mount point is never used again. One queue for each user would let a mount
+send what a running one is sending. So any mount of the same cluster and credential name adopts the commits of *ended* daemons, and each attempt locks and
+rereads the record. An exclusive adoption failed on paper: if B adopts A's commits and A restarts, A's marker overtakes them.
+
+Everything that identifies a run is in its file names. A file that described the run would keep a mount from starting on a full disk, where it is needed to
+drain the queue.
+
+## Locks
+
+A holder's change must precede the next grant, or never be applied. Making every such commit a recovery file would be safe, but would hit each HDF5 file
+and each `flock FILE job`. The release in the index therefore waits for the queued commit, which requires the lock. A draft of a process that is unrelated to
+the holder needs the lock only while that is held, as before. The output of a job beside a lock without a grant so arrives when that lock is released.
+
+## `O_TRUNC` beside other hosts
+
+The commit was unconditional. Making it conditional on the known version would fail one of two concurrent `echo x > file`, which 0.2.0 documents as
+"the last commit is current". So the writer must tell another host's *replacement* from its *append or edit*. `Entry::extends` shows only appends to a
+known version, and takes any successor of an empty file for one.
+
+| option | outcome |
+|---|---|
+| Commit the truncation at the `open` | Rejected: `job > file` would destroy the old version before the job has written. |
+| Create a file by `O_APPEND` in two commits | Rejected: it doubles the cost, and does not cover edits. |
+| A flag in the entry | Rejected: it would work only after `upgrade finalize`. |
+| No whole-file hash for an append or an edit | Chosen. Large edited files never had one. Now small ones have none either, nor has a file that was created with neither `O_TRUNC` nor `O_EXCL`. |
+
+A writer that has only appended since its truncation commits the other host's appended bytes and then its own. Any other gets `ESTALE`.
+A mount of 0.2.0 still gives its small edits and creations a hash, so those can be erased until it is restarted.
+
+## Commits that no program asked for
+
+Each `exec` of a child closes its copy of a descriptor, and commits the parent's mapping; each release of a lock commits the holder's other files. A job with a
+`numpy.memmap` of 16 MiB so died of `SIGBUS` at a quota of 64 MiB, and 32 MiB of output beside SQLite transactions stored 105 MB. The commits must stay: a forked
+worker's `close` acknowledges its stores, and the next holder must read the file. They are now marked as implicit, and the index drops such a version at its replacement.
+
+The mount does not try to tell a child's `close` from its parent's. Every flush by a process that made no `write` is implicit, and the release of the handle
+makes the last version a requested one.
+
+## A mapping whose commit is refused
+
+Making the marker wait is not enough if the release then fails, as at a quota: the job has exited 0, and the marker would stand beside zeros. The next change in the
+file's directory therefore fails once. A failure of every later change in the volume would hit unrelated jobs for a conflict that is not theirs.
+
+## `syncfs`
+
+`fuse_sync_fs` in `fs/fuse/inode.c` returns 0 without a request unless `fc->sync_fs` is set. The patch "fuse: allow FUSE_SYNCFS for privileged userspace
+servers" (2026) states that only virtiofs and `fuseblk` had it, because a server can stall `sync`. It adds `FUSE_HAS_SYNCFS`, in protocol 7.47, for a server that
+opened `/dev/fuse` with `CAP_SYS_ADMIN`. Linux 7.3 offered root the protocol 7.46 and the flags `0x5fd73fffffb`, without that bit.
+
+| option | outcome |
+|---|---|
+| `FUSE_HAS_SYNCFS` | Requested. No kernel at hand offers it, so its handler is tested only through `sync MOUNTPOINT`, an `fsync` of the root, which works for every user. |
+| Mount as `fuseblk` | Rejected untried: it needs root and a block device, and users have neither. |
+| Keep a page dirty, and take its writeback for a `syncfs` | Rejected untried: the kernel's periodic writeback looks the same, and a kernel that writes back from a temporary page does not wait for the reply. |
+
+The handler syncs checkpoints and waits for the queue. It commits no open file, because any `sync` on the host would then publish every job's partial output.
+
+## The simulation
+
+Each of these changes fails `closed_drafts_are_applied_once_and_in_order_and_checkpoints_are_recovered`: trusting an unsynced record in another boot, ignoring
+the recorded request, and omitting the sync of the request ID, of the data, of the checkpoint, of the directory after a record, or after its removal. The last
+survived until the model had refusals, since the record of an applied commit is harmless if it returns.

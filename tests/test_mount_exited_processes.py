@@ -1,0 +1,76 @@
+"""No change is visible before the data of a process that has already exited."""
+
+import errno
+import os
+import subprocess
+import sys
+
+import pytest
+
+from local_cluster import pause_processes
+from mount_helpers import MIB, append_bytes, expect_errno, wait_for_request
+
+OUTPUT_BYTES = 32 * MIB
+PRODUCER_SOURCE = f"""
+import ctypes, os, sys
+from mount_helpers import map_without_descriptor
+descriptor = os.open(sys.argv[1], os.O_RDWR | os.O_CREAT)
+os.ftruncate(descriptor, {OUTPUT_BYTES})
+with map_without_descriptor(descriptor, {OUTPUT_BYTES}) as mapping:
+    os.close(descriptor)
+    ctypes.memset(mapping, ord("x"), {OUTPUT_BYTES})
+    os._exit(0)
+"""
+CHANGES = {
+    "create": lambda path: path.with_name("done").touch(),
+    "mkdir": lambda path: path.with_name("done").mkdir(),
+    "append": lambda path: append_bytes(path, b"done"),
+    "truncate": lambda path: os.truncate(path, 0),
+    "rename": lambda path: path.rename(path.with_name("done")),
+    "unlink": lambda path: path.unlink(),
+    "chmod": lambda path: path.chmod(0o400),
+}
+
+
+def run_producer(output_path) -> None:
+    argv = [sys.executable, "-c", PRODUCER_SOURCE, output_path]
+    subprocess.run(argv, cwd=os.path.dirname(__file__), check=True)
+
+
+@pytest.mark.parametrize("change", CHANGES)
+def test_change_follows_the_stores_into_a_mapping_without_a_descriptor(directory, change):
+    directory.write_remote("state", b"running")
+    run_producer(directory / "output")
+    CHANGES[change](directory / "state")
+    assert directory.read_remote("output").count(b"x") == OUTPUT_BYTES
+
+
+def test_marker_fails_once_if_the_stores_of_its_job_are_refused(cluster, mount, prefix):
+    cluster.run("volume", "create", prefix)
+    cluster.run("volume", "quota", prefix, OUTPUT_BYTES * 3 // 2)
+    run_producer(mount / prefix / "output")
+    with expect_errno(errno.EIO):
+        (mount / prefix / "done").mkdir()
+    (mount / prefix / "later").mkdir()
+
+
+def test_change_follows_the_close_of_a_killed_process(cluster, directory):
+    directory.write_remote("output", b"")
+    source = f"""
+import os, sys
+descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_APPEND)
+os.write(descriptor, b"x" * {OUTPUT_BYTES})
+input("written\\n")
+os.close(descriptor)
+"""
+    argv = [sys.executable, "-c", source, directory / "output"]
+    with subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) as job:
+        job.stdout.readline()
+        with pause_processes(cluster.list_peer_process_ids()):
+            job.stdin.write(b"\n")
+            wait_for_request(job)
+            job.kill()
+            job.wait()
+    (directory / "done").mkdir()
+    entries = [cluster.get_entry(f"{directory.remote_path}/{it}") for it in ("output", "done")]
+    assert entries[0]["size"] == OUTPUT_BYTES and entries[0]["version"] < entries[1]["version"]

@@ -1,0 +1,61 @@
+"""A writer that has opened with O_TRUNC, beside the acknowledged changes of another host."""
+
+import errno
+import os
+
+import pytest
+
+from lock_helpers import LockProcess
+from mount_helpers import MIB, append_bytes, expect_errno
+
+TRUNCATE = os.O_WRONLY | os.O_CREAT | os.O_TRUNC
+EARLIER_CONTENTS = {"absent": None, "empty": b"", "small": b"earlier", "large": b"e" * MIB}
+
+
+@pytest.fixture(params=EARLIER_CONTENTS)
+def log(request, directory):
+    if (content := EARLIER_CONTENTS[request.param]) is not None:
+        directory.write_remote("log", content)
+    return directory / "log"
+
+
+def edit_file(path) -> None:
+    with open(os.open(path, os.O_WRONLY | os.O_CREAT), "wb") as file:
+        file.write(b"remote")
+
+
+def test_appends_after_a_truncation_follow_those_of_another_host(log, directory, second_directory):
+    with open(os.open(log, TRUNCATE | os.O_APPEND), "wb", buffering=0) as writer:
+        writer.write(b"first ")
+        append_bytes(second_directory / "log", b"remote ")
+        writer.write(b"second ")
+        os.fsync(writer)
+        append_bytes(second_directory / "log", b"again ")
+        writer.write(b"third")
+    assert log.read_bytes() == directory.read_remote("log") == b"remote first second again third"
+
+
+@pytest.mark.parametrize("change", [lambda path: append_bytes(path, b"remote"), edit_file])
+def test_replacement_erases_no_append_or_edit(log, directory, second_directory, change):
+    with expect_errno(errno.ESTALE), open(log, "wb", buffering=0) as writer:
+        writer.write(b"local")
+        change(second_directory / "log")
+    assert b"remote" in directory.read_remote("log")
+
+
+def test_replacement_follows_that_of_another_host(log, directory, second_directory):
+    with open(log, "wb", buffering=0) as writer:
+        writer.write(b"local")
+        (second_directory / "log").write_bytes(b"remote")
+    assert directory.read_remote("log") == b"local"
+
+
+def test_lock_lets_no_earlier_replacement_erase_an_append(directory, second_directory):
+    directory.write_remote("log", b"earlier ")
+    with LockProcess() as writer:
+        descriptor = writer.open_file(directory / "log", TRUNCATE)
+        assert writer.run_call("write", descriptor, b"local") == 5
+        append_bytes(second_directory / "log", b"remote")
+        writer.run_call("set_lock", descriptor, "flock", "EX")
+        assert writer.run_call("close", descriptor) == "ESTALE"
+    assert directory.read_remote("log") == b"earlier remote"
