@@ -55,6 +55,16 @@ restored database. Modes and modification times have no versions; the index know
 A volume whose retention was 0 for a while had no record of that, and `--delete` would have taken its replaced files for later ones. From level 3
 a change without retention counts as a discard.
 
+Measured once, with a development build, 3 local peers and empty files, on a machine whose cores were saturated:
+
+| files | `undelete -r` after an interrupted `rm -r` and its repeat | `restore -r` after `mv` of the root | its repeat, which skips all |
+|---|---|---|---|
+| 5,000 | 3.1 s, 32 MiB | 2.9 s, 34 MiB | 0.3 s, 39 MiB |
+| 50,000 | 35 s, 81 MiB | 32 s, 103 MiB | 2.7 s, 169 MiB |
+
+The first version restored a database whose write-ahead log was open for writing at that time, and left the current log beside it. The files of one database now stay together. The randomized test passed 60 seeds of 60 steps. It fails if the first command wins instead of the last.
+The cost of the record for each rename was not measured.
+
 ## Directory markers
 
 The delete of an S3 marker used to leave its time and metadata in the directory, so a directory that stayed, or that `mkdir` had made, lost it. It is now
