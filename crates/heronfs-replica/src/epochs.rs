@@ -26,7 +26,7 @@ type VolumeEpoch = (VolumeId, u64);
 
 #[derive(Debug, Default)]
 pub(crate) struct KnownEpochs {
-    /// A volume has several only after conflicting recoveries, and none before its first.
+    /// The latest epoch of each volume whose recovery was forced.
     current: BTreeSet<VolumeEpoch>,
     superseded: BTreeSet<VolumeEpoch>,
     /// The announced epochs that no index has reported, each with its expiry and its next request.
@@ -84,17 +84,21 @@ impl ReplicaControl {
     }
 
     fn store_epochs(&mut self, now: BootTime, epochs: &Epochs) {
-        let volume_id = epochs.volume_id;
-        let superseded = epochs.superseded.iter().map(|&epoch| (epoch, true));
-        for (epoch, is_superseded) in superseded.chain([(epochs.current, false)]) {
-            if self.epochs.insert_epoch((volume_id, epoch), is_superseded) {
-                self.persist_epoch((volume_id, epoch), is_superseded, true);
-                if is_superseded && self.epochs.current.remove(&(volume_id, epoch)) {
-                    self.persist_epoch((volume_id, epoch), false, false);
-                }
-                self.outbox.epochs = self.epochs.list_current();
-                self.publisher.schedule_digests(now + ANNOUNCEMENT_DELAY);
+        let (volume_id, current) = (epochs.volume_id, (epochs.volume_id, epochs.current));
+        for &epoch in &epochs.superseded {
+            if self.epochs.insert_epoch((volume_id, epoch), true) {
+                self.persist_epoch((volume_id, epoch), true, true);
             }
+        }
+        if self.epochs.insert_epoch(current, false) {
+            self.persist_epoch(current, false, true);
+            // Even if it is not superseded, an earlier epoch may be gone, and nobody could confirm it.
+            let earlier = self.epochs.current.extract_if(get_range(volume_id), |it| *it != current);
+            for key in Vec::from_iter(earlier) {
+                self.persist_epoch(key, false, false);
+            }
+            self.outbox.epochs = self.epochs.list_current();
+            self.publisher.schedule_digests(now + ANNOUNCEMENT_DELAY);
         }
     }
 

@@ -28,7 +28,9 @@ const CONNECTED_PEER_COUNT: usize = heronfs_ring::MAX_NEIGHBOR_COUNT;
 const SWEEP_INTERVAL_PER_SEGMENT: Duration = Duration::from_millis(20);
 /// A peer advertises for this long that a blob is dead.
 const DEAD_NOTICE_DURATION: Duration = Duration::from_secs(30);
-/// A dead flag suspends decisions for this long beyond the time in which every holder asks the index.
+/// A dead flag suspends decisions for this many mean intervals between rounds, and the margin. A holder
+/// asks within 1.5 of its own, which can be twice as long, because each estimates the number of peers.
+const DEAD_HINT_ROUND_COUNT: u32 = 3;
 const DEAD_HINT_MARGIN: Duration = Duration::from_secs(30);
 
 #[derive(Debug)]
@@ -181,7 +183,7 @@ impl ReplicaControl {
             if is_stored {
                 self.checks.request_status(segment.id);
             }
-            now + get_round_interval(view).mul_f64(1.5) + DEAD_HINT_MARGIN
+            now + get_round_interval(view) * DEAD_HINT_ROUND_COUNT + DEAD_HINT_MARGIN
         });
         let is_hinted = has_copies && deadline.wait_until(now, hint_deadline);
         let hint_deadline = (is_hinted || is_flagged && has_copies).then_some(hint_deadline);

@@ -67,6 +67,8 @@ pub struct Simulation {
     pub(crate) segment_hosts: BTreeMap<SegmentId, Vec<HostId>>,
     /// The blobs that any voter has declared dead, and when one first did.
     pub(crate) dead_blobs: BTreeMap<BlobId, Duration>,
+    /// The indexes, which have never listed the preloaded blobs, answer that they are dead.
+    pub(crate) is_dataset_deleted: bool,
     /// Each blob that a forced recovery lists, with each host on its side of the partition.
     pub(crate) surviving_copies: BTreeSet<(BlobId, HostId)>,
     /// For each blob whose commit was sent, the earliest time of a valid confirmation.
@@ -96,6 +98,7 @@ impl Simulation {
             calls: Calls::default(),
             segment_hosts: BTreeMap::new(),
             dead_blobs: BTreeMap::new(),
+            is_dataset_deleted: false,
             surviving_copies: BTreeSet::new(),
             confirmation_times: BTreeMap::new(),
             acknowledged_blobs: BTreeSet::new(),

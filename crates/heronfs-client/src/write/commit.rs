@@ -204,6 +204,7 @@ impl Client {
             for (segment_id, mut reused) in splice.copies.clone() {
                 let segment = copies.entry(segment_id).or_default();
                 segment.chunks |= reused.chunks;
+                segment.hashes = reused.hashes;
                 segment.holders.append(&mut reused.holders);
             }
         }

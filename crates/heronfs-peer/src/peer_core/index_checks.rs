@@ -51,7 +51,9 @@ impl PeerCore {
         volume_id: VolumeId,
         epochs: Option<&Epochs>,
     ) -> bool {
-        self.replica.accept_answer(now, volume_id, epochs)
+        let is_accepted = self.replica.accept_answer(now, volume_id, epochs);
+        self.drain_components(now);
+        is_accepted
     }
 
     /// Has a leader read its group's epoch, from which the news of a forced recovery spreads.
@@ -91,7 +93,8 @@ impl PeerCore {
         else {
             return;
         };
-        let is_accepted = self.accept_answer(now, VolumeId::root_group(), epochs.as_deref());
+        let is_accepted =
+            self.replica.accept_answer(now, VolumeId::root_group(), epochs.as_deref());
         if record.is_some() && is_accepted {
             self.notify_index(IndexInput::VolumeDeleted(volume_id));
             self.notify_replica(now, ReplicaInput::VolumeDeleted(volume_id));

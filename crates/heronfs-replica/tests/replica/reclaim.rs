@@ -113,6 +113,20 @@ fn holder_that_reaches_only_the_old_index_waits_while_a_neighbor_announces_an_ep
 }
 
 #[test]
+fn new_peer_reclaims_after_a_recovery_that_never_knew_of_an_earlier_one() {
+    let (mut cluster, segment_id, holders) = start_with_segment(11, 12, 6);
+    cluster.stop_peers([holders[0]]);
+    for epoch in [7, 8] {
+        cluster.peers.iter_mut().for_each(|peer| peer.epochs = build_epochs(epoch, &[0]));
+        cluster.advance_time(seconds(30));
+    }
+    cluster.start_peers([holders[0]]);
+    cluster.dead_blob_ids.insert(segment_id.blob_id);
+    cluster.advance_time(seconds(300));
+    cluster.assert_copy_count(segment_id, 0);
+}
+
+#[test]
 fn deleted_volume_is_reclaimed_after_a_forced_recovery() {
     let (mut cluster, segment_id, _) = start_with_segment(10, 12, 6);
     cluster.peers.iter_mut().for_each(|peer| peer.epochs = build_epochs(7, &[0]));

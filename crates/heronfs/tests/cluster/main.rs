@@ -13,6 +13,7 @@ mod disk_faults;
 mod downloads;
 mod enrollment;
 mod errors;
+mod foreign_chunks;
 mod graceful_leave;
 mod history;
 mod host_cache;

@@ -11,6 +11,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::census::Census;
 use super::dataset::Dataset;
+use super::index_load::IndexLoad;
 use super::options::{CampusOptions, PolicyName, Schedule};
 use super::probes::{VOLUME_NAMES, create_volumes};
 use super::readers::MeasuredJobs;
@@ -48,6 +49,7 @@ pub struct Campus {
     /// Each step's time, and the result of [`Census::count_endangered_files`] if it is not empty.
     pub exposures: Vec<(Duration, Vec<(HostId, usize)>)>,
     change_count: u64,
+    pub index_load: IndexLoad,
     busy_links: Vec<[bool; 2]>,
     next_tick_time: Duration,
 }
@@ -112,6 +114,7 @@ impl Campus {
             chunk_seconds: Histogram::default(),
             exposures: Vec::new(),
             change_count: 0,
+            index_load: IndexLoad::default(),
             busy_links: vec![[false; 2]; peer_count],
         };
         for (index, host_id) in (0..).zip(ring_order) {
@@ -123,6 +126,7 @@ impl Campus {
         campus.advance_to(WARM_UP);
         assert!(founding.is_finished(), "the volumes are not founded after {:?}", WARM_UP / 2);
         campus.timeline.clear();
+        campus.index_load = IndexLoad::default();
         campus.chunk_seconds = Histogram::default();
         campus
     }
@@ -210,6 +214,7 @@ impl Campus {
 
     fn record_step(&mut self) {
         let now = self.simulation.now();
+        self.index_load.record_counters(now, self.simulation.counters());
         self.census.update_counts(&self.simulation, &self.dataset);
         if self.census.count_below_minimum() > 0 {
             self.last_shortage_time = now;

@@ -6,6 +6,7 @@ mod dataset;
 mod day;
 mod habits;
 mod idle;
+mod index_load;
 mod night;
 mod options;
 mod outage;
@@ -16,7 +17,7 @@ mod volumes;
 
 use std::fs::File;
 use std::io::Write;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use heronfs_check::figures::Report;
@@ -31,6 +32,9 @@ fn run_scenario(options: &Options, seed: u64) -> Report {
         Scenario::Night(night) => night::run_night(&options.campus, night, seed),
         Scenario::Outage(outage) => outage::run_outage(&options.campus, outage, seed),
         Scenario::Day(day) => day::run_day(&options.campus, day, seed),
+        Scenario::Deletion { minutes } => {
+            index_load::run_deletion(&options.campus, Duration::from_mins(*minutes), seed)
+        }
         Scenario::Idle => idle::run_idle(&options.campus, seed),
     }
 }
@@ -126,6 +130,13 @@ mod tests {
         for name in ["chunks_out_of_range_at_end", "later_pulls_and_drops", "lost_chunks"] {
             assert_eq!(report.get_figure(name), 0.0, "{name}: {report}");
         }
+    }
+
+    #[test]
+    fn deletion_of_every_file_causes_no_repair_and_few_queries() {
+        let report = run_command("deletion");
+        assert!(report.violations.is_empty(), "{report}");
+        assert_eq!(report.get_figure("reclaimed_share"), 1.0, "{report}");
     }
 
     #[test]

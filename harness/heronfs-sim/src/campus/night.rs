@@ -178,6 +178,7 @@ fn report_night(
     report.add_figure("chunk_hours_at_two_copies", campus.chunk_seconds[2] as f64 / 3600.0);
     let repair_time = campus.last_shortage_time.saturating_sub(last_departure_time);
     report.add_figure("seconds_to_three_copies", repair_time.as_secs_f64().ceil());
+    campus.index_load.report_rates(report);
 }
 
 fn run_morning(

@@ -87,6 +87,12 @@ pub enum Scenario {
     Outage(OutageOptions),
     /// Laptops come and go every few minutes.
     Day(DayOptions),
+    /// Every file is deleted at once. Reports the load of the indexes.
+    Deletion {
+        /// The run ends after this long, or when every chunk is reclaimed.
+        #[arg(long, default_value_t = 120)]
+        minutes: u64,
+    },
     /// Nothing fails. Reports the cost of an idle peer.
     Idle,
 }

@@ -14,6 +14,7 @@ use heronfs_proto::index::{BlobStatus, IndexRequest, IndexResponse, Query, Reply
 use heronfs_proto::{BlobId, RingKey};
 use rand::RngExt;
 
+use crate::campus::PRELOADED_EPOCH;
 use crate::event::{LocalEvent, Timer};
 use crate::{HostId, Simulation};
 
@@ -93,12 +94,12 @@ impl Simulation {
         self.apply_index_inputs(host_id);
         loop {
             let Some(peer) = &mut self.hosts[host_id.0].peer else { return };
-            let Some(output) =
+            let Some(mut output) =
                 peer.index.service.as_mut().and_then(|service| service.poll_output())
             else {
                 break;
             };
-            self.observe_index_output(host_id, &output);
+            self.observe_index_output(host_id, &mut output);
             self.handle_peer_input(host_id, PeerInput::Index(output));
             if self.is_running(host_id) && self.random.random_bool(BLOCKING_PROBABILITY) {
                 return self.schedule_disk_event(host_id, LocalEvent::IndexStep);
@@ -172,7 +173,7 @@ impl Simulation {
         }
     }
 
-    fn observe_index_output(&mut self, host_id: HostId, output: &IndexOutput) {
+    fn observe_index_output(&mut self, host_id: HostId, output: &mut IndexOutput) {
         let thread = &mut self.get_process(host_id).index;
         match output {
             IndexOutput::Hosting { group, status } => {
@@ -187,10 +188,13 @@ impl Simulation {
                         ..
                     }) = response
                 {
-                    let answers = blob_ids.into_iter().zip(statuses);
-                    let dead = answers.filter(|(_, status)| **status == BlobStatus::Dead);
-                    for (blob_id, _) in dead {
-                        self.dead_blobs.entry(blob_id).or_insert(self.now);
+                    for (blob_id, status) in blob_ids.into_iter().zip(statuses) {
+                        if self.is_dataset_deleted && blob_id.epoch == PRELOADED_EPOCH {
+                            *status = BlobStatus::Dead;
+                        }
+                        if *status == BlobStatus::Dead {
+                            self.dead_blobs.entry(blob_id).or_insert(self.now);
+                        }
                     }
                 }
             }
