@@ -116,6 +116,63 @@ MUTATIONS = [
         "(hash_block(block_index, block) == *expected_hash || true)",
         ("heronfs-transfer",),
     ),
+    Mutation(
+        "dead-flag",
+        "heronfs-replica/src/reclaim.rs",
+        r"let is_hinted = self\.update_dead_hint\(now, view, index, deadline\);",
+        r"\g<0> let held = self.table[index].held; if is_hinted && held != 0 {"
+        " self.delete_chunks(index, held, DeleteReason::Reclaimed) }",
+        ("heronfs-replica",),
+    ),
+    Mutation(
+        "superseded-answer",
+        "heronfs-replica/src/index_checks.rs",
+        r"let is_usable = is_accepted &&",
+        "let is_usable = (is_accepted || true) &&",
+        ("heronfs-sim", "heronfs-replica"),
+    ),
+    Mutation(
+        "epoch-announcement",
+        "heronfs-replica/src/control.rs",
+        r"self\.handle_announcement\(now, &message\.epochs\);",
+        "self.handle_announcement(now, &[]);",
+        ("heronfs-sim", "heronfs-replica"),
+    ),
+    Mutation(
+        "witness-digest",
+        "heronfs-replica/src/drop.rs",
+        r"hashes\.compare_digest\(digest\)",
+        "hashes.compare_digest(digest).map(|_| true)",
+        ("heronfs-sim", "heronfs-replica"),
+    ),
+    Mutation(
+        "pull-comparison",
+        "heronfs-replica/src/pull.rs",
+        r"if is_stored \{(\s+self\.request_persistent_comparison)",
+        r"if false {\1",
+        ("heronfs-replica",),
+    ),
+    Mutation(
+        "confirmation-digest",
+        "heronfs-client/src/sequence/copy_check.rs",
+        r"it\.compare_digest\(digest\) == Some\(true\)",
+        "it.compare_digest(digest).is_some()",
+        ("heronfs-sim", "heronfs-client"),
+    ),
+    Mutation(
+        "generation-skip",
+        "heronfs-index/src/leader/clock.rs",
+        r"is_time_confirmed\.then_some",
+        "(is_time_confirmed && false).then_some",
+        ("heronfs-sim",),
+    ),
+    Mutation(
+        "generation-time",
+        "heronfs-index/src/recovery.rs",
+        r"\.min\(MAX_MIN_GENERATION\)",
+        ".min(MAX_MIN_GENERATION).min(0)",
+        ("heronfs-sim",),
+    ),
 ]
 
 

@@ -238,7 +238,12 @@ impl Leader {
         {
             context.find_peers();
         }
+        let was_confirmed = self.clock.is_confirmed();
         self.clock.update(context, node, &mut self.followers);
+        // The first command of a new group is due as soon as it can be dated.
+        if self.clock.is_confirmed() && !was_confirmed {
+            (self.next_maintenance, self.maintenance_check) = (context.now, None);
+        }
         self.proposals.process_pending(context, node, &mut self.followers, &mut self.clock);
         self.propose_maintenance(context, node);
         self.commit_quorum.update(context, node, &self.followers, &self.proposals);

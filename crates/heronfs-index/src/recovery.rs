@@ -15,7 +15,7 @@ use heronfs_proto::consensus::{
 };
 use heronfs_proto::control::Response;
 use heronfs_proto::index::UnixTime;
-use heronfs_proto::{BootTime, Contact, PeerId, RingKey};
+use heronfs_proto::{BootTime, Contact, FeatureLevel, PeerId, RingKey};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
@@ -65,6 +65,11 @@ const FORCED_GENERATION_STEP: u64 = 1024 * MAX_GENERATION_STEP;
 const FORCED_GENERATION_UNIT: Duration = Duration::from_millis(10);
 /// A wrong clock leaves half of the 40 bits of a generation for later ones.
 const MAX_TIME_GENERATION: u64 = 1 << 39;
+/// From feature level 2, any generation is at least the Unix time in this unit. Voters that were restored
+/// from disk images then prevail over one that returns later with the lost log.
+const GENERATION_UNIT: Duration = Duration::from_millis(40);
+/// That minimum stays below the generation of a forced recovery, even with a wrong clock.
+const MAX_MIN_GENERATION: u64 = 1 << 37;
 
 #[derive(Debug)]
 struct Report {
@@ -501,9 +506,12 @@ impl Recovery {
         }
 
         let mut base = reports.iter().map(|report| report.state.promised.0).max()?;
+        if context.host.feature_level >= FeatureLevel::LEVEL_2 {
+            base = base
+                .max(count_ticks(context.host.wall_time, GENERATION_UNIT).min(MAX_MIN_GENERATION));
+        }
         if is_forced {
-            let time = self.forced_at.measure_since(UnixTime(0));
-            let tick_count = (time.as_nanos() / FORCED_GENERATION_UNIT.as_nanos()) as u64;
+            let tick_count = count_ticks(self.forced_at, FORCED_GENERATION_UNIT);
             base = base.max(self.conflicts.promised.0);
             base = (base + FORCED_GENERATION_STEP).max(tick_count.min(MAX_TIME_GENERATION));
         }
@@ -511,6 +519,10 @@ impl Recovery {
             Generation(base + context.host.random.random_range(1..=MAX_GENERATION_STEP));
         Some(Attempt::new(now, generation, is_forced, &replies))
     }
+}
+
+fn count_ticks(time: UnixTime, unit: Duration) -> u64 {
+    (time.measure_since(UnixTime(0)).as_nanos() / unit.as_nanos()) as u64
 }
 
 /// Returns the addresses of the voters of `configuration` for which `replies` have no log.

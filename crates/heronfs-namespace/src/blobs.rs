@@ -58,7 +58,7 @@ impl<T: Table> State<T> {
         Ok(match self.find_blob(blob_id)? {
             Some(BlobRecord::Pending(_)) => BlobStatus::Pending,
             Some(BlobRecord::Live { .. }) => BlobStatus::Live,
-            None if is_allocated && !is_suspended => BlobStatus::Dead,
+            None if is_allocated && !is_suspended && !self.is_skipped(blob_id)? => BlobStatus::Dead,
             None => BlobStatus::Unknown,
         })
     }

@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use heronfs_proto::codec::Since;
+use heronfs_proto::consensus::{Generation, MemberId};
 use heronfs_proto::index::{IndexRequest, UnixTime};
 use heronfs_proto::{FeatureLevel, Identity};
 use serde::{Deserialize, Serialize};
@@ -50,6 +52,19 @@ pub struct Command {
     pub rules: ReplayRules,
     /// The operation.
     pub operation: Operation,
+    /// The leader, unless it has not confirmed `time` with the voters' clocks. From level 3 every
+    /// request has it.
+    #[serde(default, with = "Since::<3>")]
+    pub proposer: Option<Proposer>,
+}
+
+/// The leader that has proposed a [`Command`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Proposer {
+    /// Its generation. The first command of each skips the numbers that a lost log may have issued.
+    pub generation: Generation,
+    /// Its incarnation, which is random.
+    pub member_id: MemberId,
 }
 
 /// What a [`Command`] does.
@@ -84,7 +99,12 @@ impl Command {
     ) -> Self {
         let has_elapsed =
             rules >= ReplayRules::LEVEL_2 && !matches!(operation, Operation::StartEpoch { .. });
-        Self { time, elapsed: has_elapsed.then_some(elapsed), rules, operation }
+        Self { time, elapsed: has_elapsed.then_some(elapsed), rules, operation, proposer: None }
+    }
+
+    /// Adds `proposer`, if the rules use it.
+    pub fn with_proposer(self, proposer: Option<Proposer>) -> Self {
+        Self { proposer: proposer.filter(|_| self.rules >= ReplayRules::LEVEL_3), ..self }
     }
 
     /// Returns the epochs that the command supersedes, and then the one that it starts.

@@ -142,6 +142,15 @@ pub(crate) fn hash_page(blob_id: BlobId, segment_index: u32) -> Key<Vec<Hash>> {
     hash_pages(blob_id).with_number(segment_index.into())
 }
 
+/// Each value is the epoch and the first sequence number of a range of blob IDs that were skipped.
+pub(crate) fn skipped_blobs() -> Key<(u64, u64)> {
+    from_tag(90)
+}
+
+pub(crate) fn skipped_blobs_before(end: BlobId) -> Key<(u64, u64)> {
+    skipped_blobs().with_blob(end)
+}
+
 pub(crate) fn upload_queue() -> QueueKey<BlobId> {
     from_tag(7)
 }

@@ -16,6 +16,7 @@ mod error;
 mod files;
 #[cfg(test)]
 mod fixtures;
+mod generations;
 mod holds;
 mod keys;
 mod listing;
@@ -49,7 +50,7 @@ use heronfs_proto::{ChunkSize, GrantRemoval, Identity, RingKey, VolumeId};
 use redb::{ReadOnlyTable, ReadTransaction, TableDefinition, WriteTransaction};
 use serde::{Deserialize, Serialize};
 
-pub use crate::command::{Command, Operation, ReplayRules};
+pub use crate::command::{Command, Operation, Proposer, ReplayRules};
 pub use crate::error::StorageError;
 pub use crate::snapshot::SnapshotPage;
 use crate::state::{RawBytes, State};

@@ -106,7 +106,7 @@ impl WritableState<'_> {
                 self.release_space(self.header.usage.stored_bytes.saturating_sub(*bytes)).and(DONE)
             }
             Mutation::ConfirmRecovery => {
-                self.header.is_reclaim_suspended = false;
+                self.confirm_recovery()?;
                 DONE
             }
             Mutation::CreateVolume { name, volume_id, voters } => {

@@ -12,6 +12,7 @@ use heronfs_proto::index::{
 use serde::{Deserialize, Serialize};
 
 use crate::epochs::EpochBlobs;
+use crate::generations::GenerationStart;
 use crate::migration::StoredNodeStatus;
 use crate::{Command, Genesis, ReplayRules};
 
@@ -53,6 +54,8 @@ pub(crate) struct Header {
     /// The highest rules, from level 3, that a command has had. Every later command gets them.
     #[serde(default, with = "Since::<3>")]
     pub min_rules: ReplayRules,
+    #[serde(default, with = "Since::<3>")]
+    pub generation_start: Option<GenerationStart>,
 }
 
 impl Header {
@@ -72,6 +75,7 @@ impl Header {
             retention: DEFAULT_RETENTION,
             usage: Usage::default(),
             min_rules: ReplayRules::default(),
+            generation_start: None,
         }
     }
 

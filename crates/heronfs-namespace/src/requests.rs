@@ -8,6 +8,7 @@ use heronfs_proto::{Access, Identity, PeerId};
 
 use crate::epochs::EpochBlobs;
 use crate::error::{Result, StorageError, split_failure};
+use crate::generations::draw_skip;
 use crate::keys;
 use crate::records::OutcomeAge;
 use crate::state::{State, Table, WritableState};
@@ -21,8 +22,6 @@ const OUTCOME_RETENTION: Duration = Duration::from_secs(600);
 const MAX_OUTCOME_BYTES: u64 = 256 << 20;
 /// The keys, the queue item and the checksums of one outcome.
 const OUTCOME_OVERHEAD_BYTES: u64 = 128;
-/// A new epoch skips at least this many IDs, more than a lost part of the log can have used.
-const EPOCH_ID_GAP: u64 = 1 << 36;
 
 type RequestResult = Result<Reply, IndexError>;
 
@@ -47,13 +46,16 @@ impl<T: Table> State<T> {
 impl WritableState<'_> {
     pub fn apply_command(&mut self, command: &Command) -> Result<RequestResult, StorageError> {
         self.header.clock = self.header.project_clock(command);
-        self.header.wall_time = command.time;
+        let previous_time = std::mem::replace(&mut self.header.wall_time, command.time);
         // A new leader can learn the finalized level after the commands of that level.
         self.rules = command.rules.max(self.header.min_rules);
         if self.rules >= ReplayRules::LEVEL_3 {
             self.header.min_rules = self.rules;
         }
         self.add_derived_records()?;
+        if let Some(proposer) = command.proposer {
+            self.start_generation(proposer, previous_time)?;
+        }
         if command.elapsed.is_some() {
             split_failure(self.count_discardable_versions())?.expect("counting refuses nothing");
         }
@@ -157,7 +159,7 @@ impl WritableState<'_> {
         if header.epoch == epoch {
             return;
         }
-        let gap = EPOCH_ID_GAP + epoch % (EPOCH_ID_GAP << 8);
+        let gap = draw_skip(epoch);
         header.epoch = epoch;
         header.is_reclaim_suspended = true;
         header.last_id += gap;

@@ -52,6 +52,8 @@ impl<T: Table> State<T> {
         // The clock of feature level 1 stands still until a command has logged a step backwards.
         Ok(command.time < self.header.wall_time
             || !self.has_derived_records()?
+            // A disk image of a new volume must not look like one that has issued no number.
+            || command.proposer.is_some() && self.header.generation_start.is_none()
             || self.is_lock_maintenance_due(clock)?
             || command.elapsed.is_some() && self.is_quota_maintenance_due(clock)?
             || deadlines.into_iter().flatten().any(|deadline| is_tick_due || deadline <= clock))

@@ -145,6 +145,13 @@ impl History {
         self.end_call(call, Response::Unavailable(String::new()));
     }
 
+    /// Discards the calls so far, of which the index may have lost some. No call may be pending.
+    pub fn discard_operations(&self) {
+        let Records { history, directory_indexes, .. } = &mut *self.0.borrow_mut();
+        history.operations.clear();
+        directory_indexes.clear();
+    }
+
     pub fn list_paths(&self) -> BTreeSet<RemotePath> {
         self.0.borrow().directory_indexes.keys().cloned().collect()
     }

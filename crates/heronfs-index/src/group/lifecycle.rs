@@ -244,7 +244,7 @@ impl Group {
             // The clock of one peer may be wrong, so the command repeats an earlier time.
             let time = self.idle_store.summary().time;
             let rules = context.host.feature_level.into();
-            let data = Command { time, elapsed: None, rules, operation }.encode().into();
+            let data = Command::new(time, Duration::ZERO, rules, operation).encode().into();
             entries.push(LogEntry { term, is_configuration: false, data });
             configuration = Configuration {
                 position: LogPosition { term, index: first_index + 1 },

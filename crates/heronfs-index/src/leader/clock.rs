@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
-use heronfs_namespace::{Command, Operation};
-use heronfs_proto::consensus::MemberId;
+use heronfs_namespace::{Command, Operation, Proposer};
+use heronfs_proto::consensus::{Generation, MemberId};
 use heronfs_proto::index::{IndexRequest, UnixTime};
 use heronfs_proto::{BootTime, FeatureLevel, Identity};
 
@@ -62,6 +62,7 @@ pub(super) struct Clock {
     elapsed: Duration,
     /// The increase of `time` in outages and steps, less the running time that has followed.
     skipped: Duration,
+    generation: Generation,
 }
 
 impl Clock {
@@ -78,6 +79,7 @@ impl Clock {
             skip_index: 0,
             elapsed,
             skipped,
+            generation: Generation::default(),
         }
     }
 
@@ -89,6 +91,11 @@ impl Clock {
     /// Returns whether the time may be about to step, so that no request can be dated.
     pub(super) fn awaits_readings(&self) -> bool {
         self.step_round.is_some()
+    }
+
+    /// Returns whether the clocks of enough voters for a write agree with the time.
+    pub(super) fn is_confirmed(&self) -> bool {
+        self.is_running && !self.awaits_readings()
     }
 
     /// Returns whether the state lacks a step that the log has.
@@ -112,6 +119,7 @@ impl Clock {
         if !node.has_applied_current_term() {
             return;
         }
+        self.generation = node.get_generation();
         let previous = self.time.unwrap_or_else(|| get_next_instant(node.store().summary().time));
         let (now, interval) = (context.now, context.now - self.updated_at);
         let earliest = previous.add_duration(interval - interval / SLEW_DIVISOR);
@@ -164,11 +172,15 @@ impl Clock {
         context: &Context,
         request: Option<(Identity, IndexRequest)>,
     ) -> Command {
+        // A request is admitted only with a confirmed time.
+        let is_time_confirmed = request.is_some() || self.is_confirmed();
+        let proposer = Proposer { generation: self.generation, member_id: context.member_id };
         let operation = request.map_or(Operation::Maintain, |(identity, request)| {
             Operation::Request { identity, request }
         });
         let time = self.time.expect("the leader has applied an entry of its term");
         Command::new(time, self.elapsed, context.host.feature_level.into(), operation)
+            .with_proposer(is_time_confirmed.then_some(proposer))
     }
 
     /// Proposes the last result of [`Self::build_command`], and returns its index.

@@ -115,6 +115,6 @@ impl crate::Command {
                 };
             }
         };
-        Ok(Self { time, elapsed, rules, operation })
+        Ok(Self { time, elapsed, rules, operation, proposer: None })
     }
 }

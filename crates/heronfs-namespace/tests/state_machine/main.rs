@@ -4,6 +4,7 @@ mod access;
 mod blobs;
 mod enrollment;
 mod fixture;
+mod generations;
 mod history;
 mod locks;
 mod model;

@@ -1,6 +1,6 @@
 //! A fixed sample of the seeds that the `heronfs-sim` binary runs.
 
-use heronfs_sim::run_seed;
+use heronfs_sim::{run_lost_log_seed, run_seed};
 
 fn run_seeds(seeds: std::ops::Range<u64>) {
     let reports: Vec<_> = seeds.map(run_seed).collect();
@@ -18,6 +18,16 @@ fn seeds_0_to_5_violate_nothing() {
 #[test]
 fn seeds_6_to_11_violate_nothing() {
     run_seeds(6..12);
+}
+
+#[test]
+fn restored_voters_issue_no_number_twice_and_keep_their_writes() {
+    (2..14).step_by(2).for_each(|seed| _ = run_lost_log_seed(seed));
+}
+
+#[test]
+fn discarded_side_of_a_forced_recovery_deletes_no_copy_of_the_other() {
+    (3..15).step_by(2).for_each(|seed| _ = run_lost_log_seed(seed));
 }
 
 #[test]

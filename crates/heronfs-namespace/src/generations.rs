@@ -1,0 +1,111 @@
+//! Keeps the numbers that a state issues distinct from those of a log that it has lost.
+//!
+//! Voters that were restored from disk images cannot tell that from a restart, and both start a new
+//! generation. So the first command of each generation skips blob, version, node and sequence numbers
+//! in proportion to the time since the previous one began, which exceeds what any log can have issued.
+
+use std::time::Duration;
+
+use heronfs_proto::BlobId;
+use heronfs_proto::consensus::Generation;
+use heronfs_proto::index::UnixTime;
+use serde::{Deserialize, Serialize};
+
+use crate::Proposer;
+use crate::epochs::EpochBlobs;
+use crate::error::StorageError;
+use crate::keys;
+use crate::records::Header;
+use crate::state::{State, Table, WritableState};
+
+/// A random skip is at least this long, more than a lost part of the log can have used.
+const MIN_RANDOM_SKIP: u64 = 1 << 36;
+/// A longer generation, or a wrong clock, gives a random skip, so that the numbers cannot run out.
+const MAX_GENERATION_AGE: Duration = Duration::from_secs(4 * 365 * 86_400);
+
+/// The counters of a state after the skip of its current generation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct GenerationStart {
+    generation: Generation,
+    time: UnixTime,
+    last_id: u64,
+    sequence: u64,
+    blob_count: u64,
+}
+
+/// Returns a length that depends on `nonce`, so that two skips from one state do not collide.
+pub(crate) fn draw_skip(nonce: u64) -> u64 {
+    MIN_RANDOM_SKIP + nonce % (MIN_RANDOM_SKIP << 8)
+}
+
+impl Header {
+    fn describe_start(&self, generation: Generation, time: UnixTime) -> GenerationStart {
+        let blob_count = self.epoch_blobs.get(&self.epoch).map_or(0, |&blobs| blobs.into());
+        GenerationStart {
+            generation,
+            time,
+            last_id: self.last_id,
+            sequence: self.sequence,
+            blob_count,
+        }
+    }
+}
+
+impl<T: Table> State<T> {
+    /// Returns whether this state has skipped the ID, so that only a lost log can have issued it.
+    pub fn is_skipped(&self, blob_id: BlobId) -> Result<bool, StorageError> {
+        let mut ranges =
+            self.scan(keys::skipped_blobs(), &keys::skipped_blobs_before(blob_id).bytes)?;
+        let first = ranges.next().transpose()?.map(|(_, first)| first);
+        Ok(first.is_some_and(|(epoch, sequence)| {
+            epoch == blob_id.epoch && sequence <= blob_id.sequence
+        }))
+    }
+}
+
+impl WritableState<'_> {
+    /// Skips numbers if `proposer` is of a new generation. `previous_time` is the time of the command
+    /// before the current one, or 0 in a new group.
+    pub fn start_generation(
+        &mut self,
+        Proposer { generation, member_id }: Proposer,
+        previous_time: UnixTime,
+    ) -> Result<(), StorageError> {
+        let header = &mut self.header;
+        if header.generation_start.is_some_and(|start| start.generation == generation) {
+            return Ok(());
+        }
+        let current = header.describe_start(generation, previous_time);
+        let start = header.generation_start.unwrap_or(current);
+        let age =
+            Some(header.wall_time.measure_since(start.time)).filter(|it| *it < MAX_GENERATION_AGE);
+        let nonce = member_id.0 ^ header.wall_time.0 as u64;
+        let skip_numbers = |current: u64, start: u64, convert: fn(&Duration) -> u128| {
+            let target = age.map(|age| start + convert(&age) as u64);
+            target.filter(|target| *target > current).unwrap_or(current + draw_skip(nonce))
+        };
+        // Users see these numbers, and JSON has 53 bits. A new group has issued none.
+        if previous_time != UnixTime::default() {
+            header.last_id = skip_numbers(current.last_id, start.last_id, Duration::as_micros);
+            header.sequence = skip_numbers(current.sequence, start.sequence, Duration::as_micros);
+        }
+        let (epoch, blob_count) =
+            (header.epoch, skip_numbers(current.blob_count, start.blob_count, Duration::as_nanos));
+        header.epoch_blobs.insert(epoch, EpochBlobs::Allocated(blob_count));
+        header.generation_start = Some(header.describe_start(generation, header.wall_time));
+        if let Ok(volume) = self.get_volume() {
+            let end = BlobId { volume_id: volume.volume_id, epoch, sequence: blob_count };
+            self.put(keys::skipped_blobs_before(end), &(epoch, current.blob_count))?;
+        }
+        Ok(())
+    }
+
+    /// Accepts the loss of every other log, which makes the blobs with skipped IDs dead.
+    pub fn confirm_recovery(&mut self) -> Result<(), StorageError> {
+        self.header.is_reclaim_suspended = false;
+        while let Some((key, _)) = self.get_first(keys::skipped_blobs())? {
+            self.delete(key)?;
+        }
+        Ok(())
+    }
+}
