@@ -21,10 +21,18 @@ with map_without_descriptor(descriptor, {OUTPUT_BYTES}) as mapping:
     ctypes.memset(mapping, ord("x"), {OUTPUT_BYTES})
     os._exit(0)
 """
+
+
+def append_synchronously(path) -> None:
+    with open(path, "ab", buffering=0) as file:
+        os.pwritev(file.fileno(), [b"done"], -1, os.RWF_DSYNC)
+
+
 CHANGES = {
     "create": lambda path: path.with_name("done").touch(),
     "mkdir": lambda path: path.with_name("done").mkdir(),
     "append": lambda path: append_bytes(path, b"done"),
+    "synchronous append": append_synchronously,
     "truncate": lambda path: os.truncate(path, 0),
     "rename": lambda path: path.rename(path.with_name("done")),
     "unlink": lambda path: path.unlink(),

@@ -113,6 +113,12 @@ impl FileSystem {
         if !is_append {
             self.refresh_base(inode, requested.end).await;
         }
+        // Only a synchronous write through the page cache is followed by an `fsync`. `O_SYNC` includes
+        // the bit of `O_DSYNC`.
+        let must_commit = flags.intersects(OFlags::SYNC) && cached_caller.is_none();
+        if must_commit {
+            Box::pin(self.wait_for_exited_processes_in_write(inode)).await;
+        }
         let mut can_free_spool = true;
         let (mut locked, pieces) = loop {
             let mut locked = inode.lock_content_during_write().await;
@@ -184,13 +190,7 @@ impl FileSystem {
                 return Err(self.fail_write(&mut locked, error).await);
             }
         }
-        // Only a synchronous write through the page cache is followed by an `fsync`. `O_SYNC` includes
-        // the bit of `O_DSYNC`.
-        if flags.intersects(OFlags::SYNC) && cached_caller.is_none() {
-            self.commit_draft(&mut locked).await
-        } else {
-            Ok(())
-        }
+        if must_commit { self.commit_draft(&mut locked).await } else { Ok(()) }
     }
 
     /// A draft that lacks a write is never committed. That of an unlinked file stays usable.
@@ -328,6 +328,9 @@ impl FileSystem {
         }
         let inode = self.get_inode(destination.inode_number)?;
         self.validate_draft_locks(&inode).await?;
+        if inode.lock_state().get_handle(destination.handle_id)?.is_synchronous {
+            Box::pin(self.wait_for_exited_processes_in_write(&inode)).await;
+        }
         let mut locked = inode.lock_content().await;
         let end = offset.saturating_add(length).min(file.entry().size);
         let is_synchronous = {
