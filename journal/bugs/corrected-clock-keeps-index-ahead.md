@@ -8,5 +8,4 @@
   back at once.
 - **Cost:** Up to 10 bytes for each retained version. Level 1 cannot store the number and keeps both faults. What was written
   while most clocks were wrong keeps its date.
-- **Test:** `step_of_all_clocks_changes_the_time_at_once_and_keeps_the_order_of_versions`. `step_of_all_clocks_changes_the_time_at_once_before_finalization`, which runs the
-  first fix, is the expected failure.
+- **Test:** `step_of_all_clocks_changes_the_time_at_once_and_keeps_the_order_of_versions`.

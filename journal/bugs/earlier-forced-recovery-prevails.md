@@ -11,9 +11,7 @@
   peers of one and forces a recovery of the other, which supersedes the first. The command is refused while both answer.
 - **Rejected:** Letting the index that has run since its recovery prevail over voters that have just started. It loses the later one's
   writes if that was forced behind a partition and has restarted.
-- **Open:** Feature level 1 has no command to record the epochs, so the administrator's clock still decides there.
 - **Cost:** The index is unavailable from the return of the first voters until that command, also with right clocks. Reasoned: every recovery of a
   group that was once forced waits 0.8 to 4 s for a lookup of its voters, and its messages have about 10 more bytes for each epoch.
 - **Test:** `conflicting_forced_recoveries_keep_their_logs_until_the_administrator_selects_one`,
-  `voters_of_earlier_forced_recoveries_join_the_one_that_continues_them`, `later_of_two_forced_recoveries_prevails_at_feature_level_1`.
-  Expected to fail: `later_of_two_forced_recoveries_prevails_at_feature_level_1_despite_a_wrong_clock`.
+  `voters_of_earlier_forced_recoveries_join_the_one_that_continues_them`.

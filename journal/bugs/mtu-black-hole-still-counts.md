@@ -8,4 +8,4 @@
   2 minutes and a vote. It also offers `read`, which a peer of 0.1.0 selects; that peer is checked as before.
 - **Limit:** a black hole that separates a peer only from clients, or from a minority of its neighbors, is not detected, like such a firewall.
 - **Cost (reasoned):** about 3 KB and one round trip for each peer every 15 s. A peer that only cannot receive large packets stops counting too.
-- **Tests:** `path_that_drops_large_packets_in_either_direction_fails_the_check`, `peer_without_the_echo_protocol_passes_the_path_check`.
+- **Tests:** `path_that_drops_large_packets_in_either_direction_fails_the_check`.

@@ -15,4 +15,4 @@
 - **Cost:** Two index writes for each series of new files in a directory, one of them within `create` (reasoned).
 - **Test:** `test_object_does_not_replace_the_directory_of_a_new_file_on_a_mount` and `empty_tree_stays_whole_while_it_has_a_file_or_a_reserved_name`.
 - **Related:** `create` [ignored a removed directory](create-succeeds-in-replaced-directory.md), and [an old
-  mount](object-removes-directory-of-old-mount.md) reserves nothing.
+  mount](../old-releases.md) reserves nothing.

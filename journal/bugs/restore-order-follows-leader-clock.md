@@ -9,5 +9,5 @@
   leader therefore uses its own clock while that is at most 2 s ahead.
 - **Cost:** About 20 bytes in each consensus message, by its encoding. Existing history keeps its order. With voters of the
   earlier release, the median has fewer clocks.
-- **Test:** `one_wrong_clock_changes_neither_the_order_nor_the_time_of_commands`, `time_returns_to_clocks_that_were_all_ahead_at_feature_level_1` and
+- **Test:** `one_wrong_clock_changes_neither_the_order_nor_the_time_of_commands` and
   `random_clock_faults_keep_locks_names_and_the_order_of_versions` failed before.

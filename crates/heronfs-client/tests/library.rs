@@ -443,21 +443,3 @@ async fn reservation_of_a_removed_directory_fails() {
     }
     panic!("the removed directory was reserved");
 }
-
-/// A mount of release 0.1.0 makes these calls, and so reserves no name. The removal is PutObject's.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the new file has lost its directory")]
-async fn empty_tree_removal_spares_the_directory_of_an_unreserved_new_file() {
-    let cluster = EmbeddedCluster::start().await;
-    let (mount, path) = (cluster.create_client(), parse_path("/data/directory"));
-    let entry = mount.create_directory(&path, WriteOptions::default()).await.unwrap();
-    let file = RemotePath::from_node(path.volume.clone(), entry.node_id()).join("result").unwrap();
-    let _ = cluster.create_client().remove(&path, RemoveMode::EmptyTree, Condition::Always).await;
-    let content = mount.start_upload(&path.volume, 0).finish().await.unwrap();
-    match mount.commit(&file, content, WriteOptions::default()).await {
-        Err(error) if error.kind() == ErrorKind::NotFound => {
-            panic!("the new file has lost its directory")
-        }
-        result => drop(result.unwrap()),
-    }
-}

@@ -40,12 +40,12 @@ pub enum ConnectionKind {
     Client,
     /// The test of [`crate::Network::check_path`], which the [`crate::Listener`] itself answers.
     Echo,
-    /// Like `Control`, for the messages of index groups. It is dialed only at feature level 2.
+    /// Like `Control`, for the messages of index groups.
     Consensus,
 }
 
 impl ConnectionKind {
-    /// Of the kinds that a dialer offers, a listener selects the first in this order.
+    /// A listener selects the first that the dialer offers. Release 0.2.0 offers `Read` with `Echo`.
     pub(crate) const ALL: [Self; 7] = [
         Self::Echo,
         Self::Control,

@@ -211,12 +211,9 @@ impl Network {
     }
 
     /// Checks that `target` accepts a connection, and that full-size packets pass in both directions
-    /// within [`HANDSHAKE_TIMEOUT`]. For a peer of release 0.1.0 it checks only the former.
+    /// within [`HANDSHAKE_TIMEOUT`].
     pub async fn check_path(&self, target: Target) -> Result<(), ConnectError> {
         let connection = self.connect(target, ConnectionKind::Echo).await?;
-        if connection.kind() != ConnectionKind::Echo {
-            return Ok(());
-        }
         let result = exchange_padding(connection, true).await;
         result.map_err(|source| ConnectError::Io { address: target.address, source })
     }
@@ -243,8 +240,6 @@ impl Network {
             let mut protocols = vec![kind.to_alpn()];
             if kind == ConnectionKind::Client && self.identity().role == Role::Peer {
                 protocols.push(RELAY_MARKER.to_vec());
-            } else if kind == ConnectionKind::Echo {
-                protocols.push(ConnectionKind::Read.to_alpn());
             }
             let handshake = connect_tls(config, socket, address.ip(), protocols, on_queued);
             let handshake = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
@@ -301,17 +296,6 @@ pub(crate) fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[tokio::test]
-    async fn peer_without_the_echo_protocol_passes_the_path_check() {
-        let fleet = crate::create_cluster(ClusterParameters::default()).unwrap().peer;
-        let old_peer = Network::new(&fleet).unwrap();
-        (Arc::make_mut(&mut old_peer.own_credential().write().server_config).alpn_protocols)
-            .retain(|name| *name != ConnectionKind::Echo.to_alpn());
-        let mut listener = old_peer.listen(SocketAddr::from(([127, 0, 0, 1], 0))).unwrap();
-        Network::new(&fleet).unwrap().check_path(listener.local_address().into()).await.unwrap();
-        assert_eq!(listener.accept().await.kind(), ConnectionKind::Read);
-    }
 
     #[tokio::test]
     async fn accepted_connection_has_the_options_of_its_listener() {

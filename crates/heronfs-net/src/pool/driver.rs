@@ -1,17 +1,20 @@
 //! The task that owns one control connection.
 
+mod remote_release;
+
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use heronfs_proto::control::{CallError, Request, Target};
+use heronfs_proto::control::{CallError, Request, Response, Target};
 use heronfs_proto::{BootTime, Contact, FeatureLevel, Identity, Revocations, Role};
 use heronfs_routing::ConnectionState;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 
+use self::remote_release::{RemoteRelease, UPGRADE_STEP};
 use super::feature_levels::detach_required_level;
 use super::link::{Link, Responder};
 use super::wire::{Frame, FrameReader, UnknownFrame, encode_levels_fragment};
@@ -153,8 +156,11 @@ impl LinkDriver {
             let mut batch = self.link.lock_state().send_queue.take_batch();
             // Read after `take_batch`, so that no frame in `batch` needs a higher level.
             let levels = network.get_announced_levels();
-            if is_between_peers && sent_levels.replace(levels) != Some(levels) {
-                batch.splice(..0, encode_levels_fragment(levels));
+            let previous_levels = sent_levels.replace(levels);
+            if is_between_peers && previous_levels != Some(levels) {
+                batch.splice(..0, encode_levels_fragment(&Frame::Levels(levels)));
+            } else if network.identity().role != Role::Peer && previous_levels.is_none() {
+                batch.splice(..0, encode_levels_fragment(&Frame::ClientLevel(levels.supported)));
             }
             if batch.is_empty() {
                 self.link.frame_queued.notified().await;
@@ -172,11 +178,11 @@ impl LinkDriver {
         contact: &mut Option<Contact>,
     ) -> io::Result<()> {
         let is_peer = remote.role == Role::Peer;
-        let (network, mut remote_level) = (&self.pool.network, FeatureLevel::MAX);
+        let (network, budget) = (&self.pool.network, self.pool.get_memory_budget(remote.role));
+        let mut release = RemoteRelease::new(remote.role, budget.clone());
         let mut sent_generation = 0;
-        let mut reader =
-            FrameReader::new(reader, remote.role, self.pool.get_memory_budget(remote.role));
-        while let Some(frame) = reader.read_frame().await? {
+        let mut reader = FrameReader::new(reader, remote.role, budget);
+        while let Some(frame) = release.read_frame(&mut reader, &self.link).await? {
             self.link.lock_state().last_received = Some(Instant::now());
             let frame = match frame {
                 Ok(frame) => frame,
@@ -195,13 +201,16 @@ impl LinkDriver {
                     continue;
                 }
                 Frame::Levels(levels) if is_peer => {
-                    remote_level = levels.supported;
+                    release.supported_level = Some(levels.supported);
+                    if release.is_below(FeatureLevel::LEVEL_2) {
+                        tracing::error!(%remote_address, "ignoring a peer: {UPGRADE_STEP}");
+                    }
                     network.raise_feature_level(levels.finalized);
                     continue;
                 }
-                // One of the two peers is too old for the cluster, and is about to exit.
+                // One of the two peers is too old for the cluster.
                 Frame::Message(_)
-                    if remote_level.min(FeatureLevel::MAX) < network.get_feature_level() =>
+                    if release.is_below(network.get_feature_level().max(FeatureLevel::LEVEL_2)) =>
                 {
                     continue;
                 }
@@ -222,6 +231,7 @@ impl LinkDriver {
                 | Frame::RevokedMachines(_)
                 | Frame::Message(_)
                 | Frame::Levels(_)
+                | Frame::ClientLevel(_)
                 | Frame::RevokedNames(_) => {
                     let cause = format!("unexpected peer message from role {:?}", remote.role);
                     return Err(io::Error::new(io::ErrorKind::InvalidData, cause));
@@ -233,6 +243,10 @@ impl LinkDriver {
                     else {
                         continue;
                     };
+                    if release.is_below(FeatureLevel::LEVEL_2) {
+                        responder.reply(Response::Denied(UPGRADE_STEP.to_owned()));
+                        continue;
+                    }
                     if let Some(response) =
                         network.answer_by_feature_level(remote, &request, required_level)
                     {

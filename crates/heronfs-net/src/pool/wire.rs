@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
 use heronfs_proto::control::{PeerMessage, Request, Response};
-use heronfs_proto::{FeatureLevels, MachineSet, Role, codec};
+use heronfs_proto::{FeatureLevel, FeatureLevels, MachineSet, Role, codec};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -81,6 +81,8 @@ pub(super) enum Frame {
     RevokedNames(Vec<String>),
     /// The same for enrolled machines.
     RevokedMachines(MachineSet),
+    /// The first frame of a client: the highest level that it supports.
+    ClientLevel(FeatureLevel),
 }
 
 /// What is known of a [`Frame`] that this release cannot decode.
@@ -150,9 +152,9 @@ impl Frame {
     }
 }
 
-/// Returns the only fragment of a [`Frame::Levels`].
-pub(super) fn encode_levels_fragment(levels: FeatureLevels) -> Vec<u8> {
-    let bytes = codec::encode_message(&Frame::Levels(levels));
+/// Returns the only fragment of a [`Frame::Levels`] or a [`Frame::ClientLevel`].
+pub(super) fn encode_levels_fragment(frame: &Frame) -> Vec<u8> {
+    let bytes = codec::encode_message(frame);
     [&[LEVELS_STREAM | LAST_FRAGMENT_FLAG][..], &(bytes.len() as u16).to_be_bytes(), &bytes]
         .concat()
 }

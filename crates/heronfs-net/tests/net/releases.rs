@@ -37,12 +37,16 @@ async fn write_frame(connection: &mut Connection, frame: impl Serialize) {
     connection.write_all(&bytes).await.and(connection.flush().await).unwrap();
 }
 
-/// Of a request or a response, this decodes only the variant index.
-async fn read_frame(connection: &mut Connection) -> Frame<u32> {
+async fn read_bytes(connection: &mut Connection) -> Vec<u8> {
     await_with_timeout(connection.read_u8()).await.unwrap();
     let mut bytes = vec![0; connection.read_u16().await.unwrap().into()];
     connection.read_exact(&mut bytes).await.unwrap();
-    decode_message(&bytes).unwrap()
+    bytes
+}
+
+/// Of a request or a response, this decodes only the variant index.
+async fn read_frame(connection: &mut Connection) -> Frame<u32> {
+    decode_message(&read_bytes(connection).await).unwrap()
 }
 
 /// Returns a peer and another peer's connection to it, after its first frame.
@@ -92,7 +96,9 @@ async fn unknown_response_fails_its_own_call_only() {
     let known_response = Response::Copies(Vec::new());
     let serving = async {
         let mut connection = listener.accept().await;
-        read_frame(&mut connection).await;
+        for _ in ["the client's level", "its request"] {
+            read_bytes(&mut connection).await;
+        }
         write_frame(&mut connection, Frame::Response { call_id: 0, response: UNKNOWN_VARIANT })
             .await;
         read_frame(&mut connection).await;
@@ -118,14 +124,49 @@ async fn unknown_frame_of_a_data_connection_is_skipped() {
 }
 
 #[tokio::test]
-async fn messages_of_a_peer_below_the_finalized_level_are_discarded() {
+async fn messages_of_a_peer_below_level_2_or_the_finalized_level_are_discarded() {
     let (mut peer, mut connection) = connect_to_new_peer().await;
-    for level in [FeatureLevel(0), FeatureLevel::MAX] {
-        let levels = FeatureLevels { finalized: level, supported: level };
+    for (key, (finalized, supported)) in (0..).zip([(1, 1), (1, 2), (3, 2), (3, 3)]) {
+        let [finalized, supported] = [finalized, supported].map(FeatureLevel);
+        let levels = FeatureLevels { finalized, supported };
         write_frame(&mut connection, Frame::<()>::Levels(levels)).await;
-        write_frame(&mut connection, Frame::Message(build_message(level.0.into()))).await;
+        write_frame(&mut connection, Frame::Message(build_message(key))).await;
     }
-    assert_next_message(&mut peer, build_message(FeatureLevel::MAX.0.into())).await;
+    assert_next_message(&mut peer, build_message(1)).await;
+    assert_next_message(&mut peer, build_message(3)).await;
+}
+
+#[tokio::test]
+async fn client_that_states_no_level_is_asked_and_is_served_only_from_level_2() {
+    let cluster = Cluster::new();
+    let (mut peer, user) = (TestPeer::start(cluster.create_peer()), cluster.create_user("analyst"));
+    for supported in [FeatureLevel::MIN, FeatureLevel::LEVEL_2] {
+        let connection = user.connect(peer.contact.into(), ConnectionKind::Client);
+        let mut connection = connection.await.unwrap();
+        for call_id in [7, 8] {
+            let request = Request::GetStatus;
+            write_frame(&mut connection, Frame::Request { call_id, request }).await;
+        }
+        let frame = decode_message(&read_bytes(&mut connection).await).unwrap();
+        let Frame::Request { call_id, request: Request::GetFeatureLevels } = frame else {
+            panic!("{frame:?}");
+        };
+        let levels = FeatureLevels { finalized: FeatureLevel::MIN, supported };
+        let response = Response::FeatureLevels(levels);
+        write_frame(&mut connection, Frame::Response { call_id, response }).await;
+        for expected_id in [7, 8] {
+            if supported == FeatureLevel::LEVEL_2 {
+                let event = peer.receive_event().await;
+                let ControlEvent::Request { responder, .. } = event else { panic!("{event:?}") };
+                responder.reply(Response::Copies(Vec::new()));
+            }
+            let frame = decode_message(&read_bytes(&mut connection).await).unwrap();
+            let Frame::Response { call_id, response } = frame else { panic!("{frame:?}") };
+            let is_denied =
+                matches!(response, Response::Denied(cause) if cause.contains("upgrade"));
+            assert_eq!((call_id, is_denied), (expected_id, supported == FeatureLevel::MIN));
+        }
+    }
 }
 
 #[tokio::test]

@@ -5,7 +5,8 @@ use std::process::Command;
 
 use heronfs_client::Group;
 use heronfs_proto::FeatureLevel;
-use heronfs_proto::index::Mutation;
+use heronfs_proto::codec::decode_record;
+use heronfs_proto::index::{Condition, Mutation, RemoveMode};
 use serde_json::Value;
 use tokio::runtime::Runtime;
 
@@ -84,6 +85,24 @@ fn enrollment_waits_for_finalization() {
     cluster.run(&["upgrade", "finalize"]).expect_success();
     let token = cluster.run(&["credential", "token", "--json"]).expect_json();
     enroll(token["token"].as_str().unwrap()).expect_success();
+}
+
+/// A peer that does not support level 2 exits when it learns of that level.
+#[test]
+fn cluster_of_feature_level_1_uses_and_stores_level_2_without_a_finalization() {
+    let cluster = start_archived_cluster("feature-level-1.tar.gz");
+    wait_until(|| {
+        let read_level = |peer: &heronfs_local::LocalPeer| {
+            decode_record(&fs::read(peer.data_directory().join("feature-level")).ok()?).ok()
+        };
+        let levels = Vec::from_iter(cluster.peers().iter().map(read_level));
+        let is_stored = levels.iter().all(|level| *level == Some(FeatureLevel::LEVEL_2));
+        is_stored.then_some(()).ok_or(format!("{levels:?}"))
+    });
+    cluster.run(&["mkdir", "-p", "/data/new/tree"]).expect_success();
+    let runtime = Runtime::new().unwrap();
+    let (client, path) = (create_admin_client(&cluster, &runtime), "/data/new".parse().unwrap());
+    runtime.block_on(client.remove(&path, RemoveMode::EmptyTree, Condition::Always)).unwrap();
 }
 
 #[test]

@@ -22,7 +22,7 @@ const LABEL_BITS: u32 = 28;
 const NODE_BITS: u32 = 62 - LABEL_BITS - 1;
 /// A request publishes at most this many labels, so a larger cycle can be missed.
 const MAX_PUBLISHED_COUNT: usize = 256;
-/// Release 0.1.0 does not answer the query. The request's own polls wait for it.
+/// The request's own polls wait for the query.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 
 fn build_label_id(node_id: NodeId, label: u64, is_exclusive: bool) -> NodeId {

@@ -1,0 +1,73 @@
+//! Finds the feature level that the other end of a connection supports, before it is served.
+//!
+//! A peer first sends [`Frame::Levels`], and a client [`Frame::ClientLevel`]. A client of release
+//! 0.2.0 or earlier sends neither. It is asked, and its requests wait for that round trip.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+
+use heronfs_proto::codec::encode_message;
+use heronfs_proto::control::{Request, Response};
+use heronfs_proto::{FeatureLevel, Role};
+use tokio::io::AsyncRead;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::pool::link::Link;
+use crate::pool::wire::{Frame, FrameReader, UnknownFrame};
+
+pub(super) const UPGRADE_STEP: &str = "release 0.1.0 cannot run beside release 0.3.0 or later; \
+    stop every heronfs program of 0.1.0, upgrade it, and start it again";
+
+pub(super) struct RemoteRelease {
+    /// It is known once [`Self::read_frame`] has returned a request.
+    pub supported_level: Option<FeatureLevel>,
+    waiting_requests: VecDeque<(Frame, OwnedSemaphorePermit)>,
+    memory_budget: Arc<Semaphore>,
+}
+
+impl RemoteRelease {
+    pub fn new(role: Role, memory_budget: Arc<Semaphore>) -> Self {
+        let supported_level = (role == Role::Peer).then_some(FeatureLevel::MAX);
+        Self { supported_level, waiting_requests: VecDeque::new(), memory_budget }
+    }
+
+    pub fn is_below(&self, level: FeatureLevel) -> bool {
+        self.supported_level.is_some_and(|supported| supported.min(FeatureLevel::MAX) < level)
+    }
+
+    /// Like [`FrameReader::read_frame`], but it returns no request while the level is unknown.
+    pub async fn read_frame(
+        &mut self,
+        reader: &mut FrameReader<impl AsyncRead + Unpin>,
+        link: &Link,
+    ) -> io::Result<Option<Result<Frame, UnknownFrame>>> {
+        while self.supported_level.is_none() {
+            match reader.read_frame().await? {
+                Some(Ok(Frame::ClientLevel(level))) => self.supported_level = Some(level),
+                Some(Ok(Frame::Response { response: Response::FeatureLevels(levels), .. })) => {
+                    self.supported_level = Some(levels.supported);
+                }
+                Some(Ok(frame @ Frame::Request { .. })) => self.defer_request(frame, link)?,
+                frame => return Ok(frame),
+            }
+        }
+        match self.waiting_requests.pop_front() {
+            Some((frame, _)) => Ok(Some(Ok(frame))),
+            None => reader.read_frame().await,
+        }
+    }
+
+    fn defer_request(&mut self, frame: Frame, link: &Link) -> io::Result<()> {
+        if self.waiting_requests.is_empty() {
+            let request = Frame::Request { call_id: 0, request: Request::GetFeatureLevels };
+            request.encode().and_then(|it| link.queue_frame(it)).map_err(io::Error::other)?;
+        }
+        let byte_count = size_of::<Frame>() + encode_message(&frame).len();
+        let permit = self.memory_budget.clone().try_acquire_many_owned(byte_count as u32);
+        let cause = "the requests of clients of unknown releases exceed the memory limit";
+        let permit = permit.map_err(|_| io::Error::new(io::ErrorKind::QuotaExceeded, cause))?;
+        self.waiting_requests.push_back((frame, permit));
+        Ok(())
+    }
+}
