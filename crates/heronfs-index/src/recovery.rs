@@ -15,7 +15,7 @@ use heronfs_proto::consensus::{
 };
 use heronfs_proto::control::Response;
 use heronfs_proto::index::UnixTime;
-use heronfs_proto::{BootTime, Contact, FeatureLevel, PeerId, RingKey};
+use heronfs_proto::{BootTime, Contact, PeerId, RingKey};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
@@ -60,12 +60,12 @@ const MAX_PEER_COUNT: usize = 64;
 const MAX_GENERATION_STEP: u64 = 64;
 /// A forced generation skips this many, so that it exceeds those that the missing voters know.
 const FORCED_GENERATION_STEP: u64 = 1024 * MAX_GENERATION_STEP;
-/// It is also at least the Unix time of its request in this unit. That orders two forced recoveries from
-/// different voters at feature level 1, whose logs cannot record [`Conflicts`].
+/// It is also at least the Unix time of its request in this unit, so that two forced recoveries from
+/// disjoint voters do not select the same generation.
 const FORCED_GENERATION_UNIT: Duration = Duration::from_millis(10);
 /// A wrong clock leaves half of the 40 bits of a generation for later ones.
 const MAX_TIME_GENERATION: u64 = 1 << 39;
-/// From feature level 2, any generation is at least the Unix time in this unit. Voters that were restored
+/// Any generation is at least the Unix time in this unit. Voters that were restored
 /// from disk images then prevail over one that returns later with the lost log.
 const GENERATION_UNIT: Duration = Duration::from_millis(40);
 /// That minimum stays below the generation of a forced recovery, even with a wrong clock.
@@ -506,10 +506,8 @@ impl Recovery {
         }
 
         let mut base = reports.iter().map(|report| report.state.promised.0).max()?;
-        if context.host.feature_level >= FeatureLevel::LEVEL_2 {
-            base = base
-                .max(count_ticks(context.host.wall_time, GENERATION_UNIT).min(MAX_MIN_GENERATION));
-        }
+        base =
+            base.max(count_ticks(context.host.wall_time, GENERATION_UNIT).min(MAX_MIN_GENERATION));
         if is_forced {
             let tick_count = count_ticks(self.forced_at, FORCED_GENERATION_UNIT);
             base = base.max(self.conflicts.promised.0);

@@ -8,7 +8,7 @@ use std::time::Duration;
 use heronfs_namespace::{Command, Operation, Proposer};
 use heronfs_proto::consensus::{Generation, MemberId};
 use heronfs_proto::index::{IndexRequest, UnixTime};
-use heronfs_proto::{BootTime, FeatureLevel, Identity};
+use heronfs_proto::{BootTime, Identity};
 
 use super::followers::{Followers, HEARTBEAT_INTERVAL, is_write_quorum};
 use crate::context::Context;
@@ -18,8 +18,6 @@ use crate::node::Node;
 const SLEW_DIVISOR: u32 = 10;
 /// A time that is further ahead of the median steps back.
 const MAX_LEAD: Duration = Duration::from_secs(10);
-/// At feature level 1 only the time orders versions, so it steps back only if slewing would take weeks.
-const MAX_LEAD_AT_LEVEL_1: Duration = Duration::from_hours(24);
 /// A reading agrees with the group's time within this, since a leader with a deadline logs once a minute.
 const MAX_LOG_AGE: Duration = Duration::from_secs(120);
 /// A leader whose clock is further ahead of the median uses the median.
@@ -210,9 +208,7 @@ fn select_time(
     let times = followers.list_wall_times(context, node, has_reading);
     let median = select_median(times, node.configuration.voters.len(), expected);
     let median = correct_delay(median, context.host.wall_time);
-    let is_level_2 = context.host.feature_level >= FeatureLevel::LEVEL_2;
-    let max_lead = if is_level_2 { MAX_LEAD } else { MAX_LEAD_AT_LEVEL_1 };
-    Some(if earliest.measure_since(median) > max_lead { median } else { median.max(earliest) })
+    Some(if earliest.measure_since(median) > MAX_LEAD { median } else { median.max(earliest) })
 }
 
 fn get_next_instant(time: UnixTime) -> UnixTime {
