@@ -10,7 +10,7 @@ Five other rules read the caller's system call too, and each had a second path t
 
 ## What the kernel does
 
-From `fs/fuse/file.c` of Linux 5.2 and of a snapshot from about 6.17, and from a patch on the mailing list. Only 7.3 was run.
+From `fs/fuse/file.c` of two snapshots of Linux, the later from about 6.17, and from a patch on the mailing list. Only 7.3 was run.
 
 | fact | consequence |
 |---|---|
@@ -58,7 +58,7 @@ needed a holder with a mapping. And a holder now gets `ESTALE` beside an outdate
 | POSIX or OFD lock | [Not distinguished](locks.md#without-the-callers-system-call). | Spurious errors, no loss. |
 | `rename` or another lookup of a moved directory | Not distinguished. | `ESTALE` for a listing just after such a rename. |
 
-The last four rows are what Ubuntu's users had before.
+The last three rows are what Ubuntu's users had before.
 
 ## Costs
 
@@ -92,7 +92,7 @@ modification time; that reply could repeat the old time instead. An extension of
 - A wrong guess for that failure: a pending update kept the length from before a discarded draft. That is fixed too, and changed nothing in the runs.
 - Plain appends got `EOPNOTSUPP` beside `O_TRUNC`, which zeroes the kernel's length twice, and after a killed writer. Both lengths now count as possible.
 - With each new rule disabled, the tests of refused writes, failed drafts, split appends and outdated mappings fail.
-  `test_pages_that_are_loaded_again_during_a_write_have_its_bytes` does not: it provokes the stale load, but 7.3 reads those pages again by itself. The older sources do not.
+  `test_pages_that_are_loaded_again_during_a_write_have_its_bytes` does not: it provokes the stale load, but on 7.3 the pages are then read again without a call of the watchdog. The sources that were read do not.
 
 ## What remains, and why
 
@@ -101,7 +101,7 @@ modification time; that reply could repeat the old time instead. An extension of
 | An `O_DIRECT` read of another file system into a mapping on a mount | The mount hears nothing of the pin. `mmap` and cached writes no longer detach it, but a change of the length and the end of a lease must. |
 | [Zeros for appended bytes](bugs/cached-read-returns-zero-for-append.md) | A cached write copies before it raises the length, so it has no such window. A direct or remote append has it, and now for every reader. But each `read` beside a writer names its thread first, and the raise waits for that. With a follower at `SCHED_IDLE`, 238,000 reads beside 22,000 local and remote appends returned no zero. Storing the bytes first is impossible, because a store raises the length before it copies. |
 | [A `stat` that zeroes the next append](bugs/attribute-reply-zeroes-append.md) | The kernel discards attributes during a cached write, and a direct append beside a reader now raises the length itself. The `stat` must so stall from an append without readers until after an `open`, a second append and a read. |
-| A writeback during a cached write that extends the same page | By the patch, kernels that write back through iomap (from 6.17) zeroed the copied bytes before the daemon read them. The daemon cannot see that. On 7.3, 4,591 such writes beside a loop of `sync_file_range` lost nothing. |
+| A writeback during a cached write that extends the same page | By the patch, kernels that write back through iomap (from 6.17) zeroed the copied bytes before the daemon read them. The daemon cannot see that. On 7.3, 5,266 such writes beside a loop of `sync_file_range` lost nothing. |
 | [A split append](bugs/append-call-boundaries.md) | A request does not say whether its call continues. After one that completes a page, commits wait for 100 ms, or until its thread has run or has called `fsync` or `close`. Waiting after every append would starve them. |
 | [`sendfile` at the old end](bugs/sendfile-reports-old-end.md) | The kernel sends no request. io_uring now asks for the attributes, and is right. |
 | [`..` of a hidden `O_PATH` descriptor](bugs/moved-directory-keeps-old-parent.md) | The kernel resolves it alone. Polling every cached directory would load the index after each `find`. |

@@ -19,8 +19,8 @@ const MAX_TRUNCATION_DELAY: Duration = Duration::from_secs(30);
 #[derive(Clone, Copy)]
 pub(crate) struct PartialAppend {
     pub writer: ThreadProgress,
-    /// `None` until its reply.
-    pub answered_at: Option<Instant>,
+    /// `None` while its request has the content locked.
+    answered_at: Option<Instant>,
 }
 
 impl PartialAppend {
@@ -28,6 +28,10 @@ impl PartialAppend {
     pub(crate) fn new(range: &Range<u64>, thread_id: u32) -> Option<Self> {
         (range.end == range.start.next_multiple_of(PAGE_BYTES))
             .then(|| Self { writer: ThreadProgress::new(thread_id), answered_at: None })
+    }
+
+    pub(crate) fn restart_delay(&mut self) {
+        self.answered_at = Some(Instant::now());
     }
 
     pub(crate) fn may_continue(self) -> bool {

@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::future::join3;
 use heronfs_client::LEASE_DURATION;
@@ -14,6 +14,7 @@ use heronfs_proto::BootTime;
 
 use super::FileSystem;
 use super::page_cache::get_lease_expiry;
+use crate::appends::PartialAppend;
 use crate::errno::Result;
 use crate::inode::{Inode, InodeState};
 use crate::kernel_cache::{ALL_PAGES, PAGE_BYTES};
@@ -68,6 +69,8 @@ impl FileSystem {
                 state.record_wrong_pages(range);
             }
             state.unobserved_offset = None;
+            // A page read that this write awaits can itself be waiting for the content.
+            state.kernel_cache.partial_append.iter_mut().for_each(PartialAppend::restart_delay);
             let is_overtaken = state.record_write_end(if is_applied { range.end } else { 0 });
             (is_overtaken, state.kernel_cache.has_stale_pages(range))
         };
@@ -91,9 +94,7 @@ impl FileSystem {
         let result =
             if needs_raise { Box::pin(self.confirm_kernel_length(inode)).await } else { Ok(()) };
         let cache = &mut inode.lock_state().kernel_cache;
-        if let Some(append) = &mut cache.partial_append {
-            append.answered_at.get_or_insert_with(Instant::now);
-        }
+        cache.partial_append.iter_mut().for_each(PartialAppend::restart_delay);
         if cache.has_pending_update() {
             let (file_system, inode) = (self.clone(), inode.clone());
             tokio::spawn(async move { file_system.send_kernel_update(&inode).await });
