@@ -54,8 +54,25 @@ one day. That is safe because the serial stays the same, and its revocation is p
 A machine renews at each start and then daily, by the boot clock. Renewing at a fraction of the remaining validity would never happen on a
 clock that is behind, and would take 60 days to move the machines to a new fleet credential. 4,000 daily renewals are one read of the root group every 16 s (computed).
 
+The same cycle exists if a fleet credential is revoked, and there the old certificate proves nothing, because the thief of the fleet key can
+forge one. `credential revoke` therefore refuses, even with `--force`, while most root voters have certificates from that fleet.
+
 A fleet peer concludes from a `certificate_revoked` alert that it is revoked, and spreads that. A machine must not: release 0.2.0 sends this
 alert when the *issuing* fleet is revoked, and the machine would revoke itself for good. It asks an issuer instead.
+
+## Measurements
+
+Single runs on loopback, with a development build on a shared machine.
+
+| run | result |
+|---|---|
+| `heronfs dev --peers 60 --enroll`; 2,200 `enroll` commands with one token, 32 at a time, from one address | 13.4 s. The limit of 40 a second for one source at each of 5 seeds permits 11 s. |
+| All 2,200 revoked, and then one live peer | The file of revoked machines had 399 bytes. All 60 peers had stored the last revocation 0.2 s after the command started. |
+| 10 peers of release 0.2.0, upgraded, and 7 of them enrolled as the manual describes | No chunk file changed its peer. A client of 0.2.0 read and wrote afterwards. |
+| `heronfs-bench faults --seed 5 --peers 16 --duration 90s --partitions --certificate-lifetime 20s` | 4,882 operations, no violation. The seed drew kills, rollbacks and a corruption, but no partition. |
+| The fuzz target `enrollment`, for 10 minutes | 382,763 inputs, no failure. |
+
+The spread through 4,000 peers was not measured, and the unit file was not run under systemd.
 
 ## A replaced credential file
 
