@@ -29,9 +29,9 @@ They came from reading the code and from scenarios.
 | part | build | finds |
 |---|---|---|
 | The core | 8aa9c45 | [A repeated completion without copies](bugs/repeated-completion-lacks-copies.md), [a hung `open`](bugs/hung-open-stops-disk-monitor.md), [a frozen peer](bugs/access-time-freezes-peer.md), [a split ring](bugs/split-ring-hides-confirmations.md), [a minority of voters](bugs/minority-voters-hold-requests.md) |
-| The mount and its locks | 8aa9c45 | [HDF5](bugs/nonblocking-lock-follows-commit.md), [DuckDB](bugs/posix-lock-follows-commit.md), [SQLite threads](bugs/sqlite-connections-share-lock.md), [range locks](bugs/range-locks-edit-two-drafts.md), [a killed `rm`](bugs/killed-removal-discards-later-output.md), [a killed watchdog](bugs/killed-watchdog-is-never-restarted.md), [blocked stores](bugs/blocked-processes-delay-reads.md), [`rmdir`](bugs/rmdir-removes-directory-of-exclusive-file.md) |
+| The mount and its locks | 8aa9c45 | [HDF5](locks.md#a-lock-after-an-unlocked-read), [DuckDB](locks.md#a-lock-after-an-unlocked-read), [SQLite threads](bugs/sqlite-connections-share-lock.md), [range locks](bugs/range-locks-edit-two-drafts.md), [a killed `rm`](bugs/killed-removal-discards-later-output.md), [a killed watchdog](bugs/killed-watchdog-is-never-restarted.md), [blocked stores](bugs/blocked-processes-delay-reads.md), [`rmdir`](bugs/rmdir-removes-directory-of-exclusive-file.md) |
 | The operator's tools and the library | 8aa9c45 | [A wiped peer in a retirement](bugs/wiped-peer-blocks-retirement.md), [`retire --cancel`](bugs/waiting-retire-undoes-cancellation.md), [unusable peers](bugs/retire-counts-unusable-peer.md), [an empty range](bugs/empty-range-skips-lease.md), [the downgrade](bugs/package-downgrade-prompts.md), [a failed `put -r`](bugs/failed-put-changes-attributes.md) |
-| The mount's new fixes | e03596a to 1e2de21 | [Hidden appends](bugs/appends-hidden-after-remote-truncation.md) and [writes](bugs/replacement-hidden-after-remote-change.md), [a removed lock file](bugs/removed-lock-file-passes-lock-early.md), [SQLite in WAL mode](bugs/sqlite-wal-uses-two-inodes.md), [a removed grant](bugs/removed-grant-fails-other-volumes.md), [a blocked reader](bugs/blocked-reader-delays-append.md), [`stat` in an outage](bugs/lookup-fails-appender-in-outage.md), [`O_DIRECT`](bugs/direct-read-ignores-kill.md), [io_uring](bugs/io-uring-read-misses-replacement.md), [gdbm](bugs/gdbm-loses-keys.md) |
+| The mount's new fixes | e03596a to 1e2de21 | [Hidden appends](bugs/appends-hidden-after-remote-truncation.md) and [writes](bugs/replacement-hidden-after-remote-change.md), [a removed lock file](bugs/removed-lock-file-passes-lock-early.md), [SQLite in WAL mode](bugs/sqlite-wal-uses-two-inodes.md), [a removed grant](bugs/removed-grant-fails-other-volumes.md), [a blocked reader](bugs/blocked-reader-delays-append.md), [`stat` in an outage](bugs/lookup-fails-appender-in-outage.md), [`O_DIRECT`](bugs/direct-read-ignores-kill.md), [io_uring](bugs/io-uring-read-misses-replacement.md), [gdbm](locks.md#a-lock-after-an-unlocked-read) |
 | The mount's fixes of those finds | 1e2de21 | [A failed asynchronous write](bugs/failed-asynchronous-write-truncates.md), [a moved mapping](bugs/lookup-moves-untouched-mapping.md), [a renamed lock directory](bugs/renamed-directory-passes-lock-early.md), [hidden writes after a commit](bugs/replacement-hidden-after-remote-change.md), [disjoint ranges](bugs/disjoint-ranges-conflict-on-one-mount.md), [a killed `chmod`](bugs/killed-chmod-blocks-directory.md) |
 | The clients' new fixes | 4e69b98, 1e2de21 | FIFOs, a false refusal, [`LastModified`](bugs/chmod-sets-date-back.md), a backup's root, [parts](bugs/copy-object-drops-parts.md), [encodings](bugs/upgrade-hides-stored-hashes.md) |
 | The index's new fixes | 4e69b98, ec92039 | [A stale voter](bugs/stale-voter-stops-upgraded-index.md), [the steps for a conflict](bugs/restart-hides-recovery-conflict.md), [a cut link](bugs/cut-link-blocks-small-recovery.md) |
@@ -45,7 +45,7 @@ They came from reading the code and from scenarios.
 | The mount's fixes of those finds | 5e14f34f to 3245f47e | [A raised length](bugs/grant-leaves-length-of-other-inode.md), [a swapped directory](bugs/swapped-directory-fails-open.md), [a late release](bugs/late-release-skips-writeback.md), [a child process](commit-queue.md#commits-that-no-program-asked-for) |
 | The index's fixes | 5e14f34f to 1436534f | [A rejecting seed](bugs/rejecting-seed-ends-upload.md), [a deleted volume in use](bugs/forced-recovery-deletes-used-volume.md), [an abandoned group](bugs/abandoned-group-accepts-writes.md) |
 | The commands' fixes | 96eee040 to 1436534f | [A job's stub](bugs/undelete-prefers-recreated-file.md), a divided removal, [a skipped link](bugs/undelete-omits-files-below-skipped-link.md), [a first](bugs/undelete-omits-journal-of-first-database.md), [a second database](bugs/undelete-restores-journal-of-second-database.md), a recreated directory, [a slow scrub](bugs/growth-delays-scrub.md) |
-| The final product code | f13b74d8 | [A returned directory](bugs/returned-directory-fails-rename.md), [an unrelated rename](bugs/unrelated-rename-fails-open.md), [a first listing](bugs/renamed-alias-fails-listing.md), a long `rm -r`, one restored file, [a moved founder](bugs/retirement-skips-moved-founder.md), [an endless `retire`](bugs/retirement-starts-group-without-quorum.md), [a refused append](bugs/append-is-taken-for-noappend.md) |
+| The final product code | f13b74d8 | [A returned directory](bugs/returned-directory-fails-rename.md), [an unrelated rename](bugs/unrelated-rename-fails-open.md), [a first listing](bugs/renamed-alias-fails-listing.md), a long `rm -r`, one restored file, [a moved founder](bugs/retirement-skips-moved-founder.md), [an endless `retire`](bugs/retirement-starts-group-without-quorum.md), [a refused append](page-cache.md) |
 
 ## Other runs
 

@@ -23,7 +23,7 @@ From the source of Linux 6.1, of 6.12, and of the notifications in a later snaps
 | option | result |
 |---|---|
 | A new inode for each append (not built) | `tail -f` on a cached file would fail. |
-| Cached writes (not built) | They carry no lock owner, and split appends at page boundaries. |
+| Cached writes ([built later](page-cache.md)) | They carry no lock owner, and split appends at page boundaries. |
 | Drop the page, then move the version (not built) | A fault in between loads the padding again. |
 | Store the true last byte to raise the length (not built) | It must be fetched first, and can land on a later write or truncation. |
 | **Record every change, skip stale bytes in writebacks, and store a byte from an unreadable address** | Chosen. The kernel raises the length and then fails the copy, so no page changes. That order is no documented interface; `test_lock_gives_appends_the_current_end` would show a change. |

@@ -13,3 +13,4 @@
 - **Cost:** an append that follows another host's can read `/proc` once. Not measured.
 - **Tests:** `test_write_that_must_not_append_is_refused`, `test_write_that_must_not_append_is_not_appended_after_a_truncation`. Expected failures:
   `test_synchronous_append_of_many_buffers_is_one_version`, `test_write_of_a_hidden_caller_that_must_not_append_is_not_appended`.
+- **Since [the page cache](../page-cache.md):** A descriptor with `O_SYNC` or `O_DSYNC` commits once for each call, and `RWF_NOAPPEND` is recognized without tracing.

@@ -9,3 +9,4 @@
 - **Rejected,** without building them: A raise before each such reply must exclude a truncation, so `stat` would wait for the file's commits. Making the
   kernel discard the reply would give `stat` a size that a mapping cannot reach yet, which is the likelier failure.
 - **Test:** none. No call was found that holds a thread in that window.
+- **Since [the page cache](../page-cache.md):** It needs a direct append to a file without readers.

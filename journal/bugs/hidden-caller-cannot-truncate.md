@@ -13,3 +13,4 @@
 - **Tests:** `test_ftruncate_to_the_known_length_removes_the_append_of_another_host` failed for the hidden call.
   `test_failed_write_in_a_hidden_system_call_keeps_the_append_of_another_host` checks the other side.
   `test_ftruncate_to_the_known_length_succeeds_after_the_append_of_another_host` is the expected failure.
+- **Since [the page cache](../page-cache.md):** The flags of the descriptor decide, for every caller.

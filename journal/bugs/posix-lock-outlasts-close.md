@@ -8,3 +8,4 @@
 - **Not fixed:** The lock still lasts longer if the daemon may not trace the holder, because it must [tell an OFD lock](ofd-cycle-gets-edeadlk.md); or if the descriptor's number is reused for that file before a check.
 - **Cost:** While a file has a read-only handle, each POSIX grant lists the holder's descriptors (not measured).
 - **Test:** `test_close_of_an_earlier_read_only_descriptor_ends_posix_locks`, whose variant in `test_mount_hidden_callers.py` is expected to fail, `test_close_of_an_earlier_read_only_descriptor_leaves_later_and_ofd_locks` and `test_close_ends_a_posix_lock_whose_thread_has_ended`. Also expected to fail: `test_close_ends_a_posix_lock_although_the_descriptor_number_is_reused`.
+- **Since [0.3.0](../locks.md#without-the-callers-system-call):** The fix is gone, because it needed the right to trace.

@@ -30,3 +30,4 @@
 - **Tests:** `test_mount_pinned_pages.py`. Expected to fail: `test_second_mapping_keeps_the_destination_of_a_read_from_another_mount`,
   `test_second_mapping_keeps_the_destination_of_an_asynchronous_read`, `test_second_mapping_keeps_the_destination_of_an_invisible_process`,
   `test_pause_of_the_daemon_keeps_the_destination_of_an_asynchronous_read`.
+- **Since [the page cache](../page-cache.md):** No read of a mount pins its destination, and the fix above is gone. Only an `O_DIRECT` read of another file system remains.

@@ -13,3 +13,4 @@
   show the raised length. The raise has the [race of an append's](cached-read-returns-zero-for-append.md) with a reader that stalls in the kernel.
 - **Tests:** `test_read_at_the_old_end_fails` and `test_lock_gives_a_stale_reader_the_new_end` failed before. `test_sendfile_at_the_old_end_fails_for_a_writer` and
   `test_sendfile_misses_no_append_while_the_daemon_is_paused` are the expected failures.
+- **Since [the page cache](../page-cache.md):** io_uring and read-only SQLite connections are no longer affected.

@@ -10,3 +10,4 @@
   The shrink in `test_idle_sqlite_connections_in_wal_mode_continue_beside_a_new_one` is the expected failure.
 - **Test:** `test_sqlite_connection_in_wal_mode_waits_for_those_of_another_inode`, `test_wal_index_is_refused_while_two_inodes_of_its_database_are_locked`,
   `test_sqlite_connections_in_wal_mode_exclude_each_other`.
+- **Since [0.3.0](../locks.md#without-the-callers-system-call):** A lookup no longer moves the inode.
