@@ -16,7 +16,7 @@ use heronfs_proto::hash_tree::hash_block;
 use heronfs_proto::index::Mutation;
 use heronfs_proto::read::{LoadRequest, ReaderMessage};
 use heronfs_proto::transfer::*;
-use heronfs_proto::{Access, Capability, ChunkId, Role};
+use heronfs_proto::{Access, Capability, ChunkId, FeatureLevel, Role};
 use libfuzzer_sys::fuzz_target;
 use serde::{Deserialize, Serialize};
 use tokio::io::{self, AsyncWriteExt};
@@ -24,6 +24,7 @@ use tokio::time::timeout;
 
 /// The reply is drained for at most this long.
 const REPLY_TIMEOUT: Duration = Duration::from_millis(50);
+const CLIENT_LEVEL_FRAME: u8 = 9;
 const KINDS: [ConnectionKind; 3] =
     [ConnectionKind::Control, ConnectionKind::Read, ConnectionKind::Transfer];
 
@@ -71,8 +72,11 @@ async fn send_pieces(selector: u8, pieces: Vec<Piece>) {
         .expect("the peer no longer accepts connections");
     let (mut reader, mut writer) = connection.into_split();
     let send = async {
-        let bytes: Vec<_> =
-            pieces.into_iter().flat_map(|piece| encode_piece(kind, piece)).collect();
+        // A peer serves no request before it knows the level of the client.
+        let level_frame = build_frame((CLIENT_LEVEL_FRAME, FeatureLevel::MAX));
+        let pieces =
+            (kind == ConnectionKind::Control).then_some(level_frame).into_iter().chain(pieces);
+        let bytes: Vec<_> = pieces.flat_map(|piece| encode_piece(kind, piece)).collect();
         writer.write_all(&bytes).await?;
         writer.flush().await?;
         tokio::time::sleep(Duration::from_millis(1)).await;
