@@ -81,11 +81,20 @@ fn interrupted_demo_cleans_up() {
     assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
 }
 
-/// Runs each `console` block of the README against `heronfs dev`. A line that starts with `$ ` is
-/// a command, and the other lines are the expected output.
 #[test]
 fn readme_transcript_is_reproduced() {
-    let blocks = include_str!("../../../../README.md").split("```console\n").skip(1);
+    check_transcript(include_str!("../../../../README.md"));
+}
+
+#[test]
+fn transcript_of_common_tasks_is_reproduced() {
+    check_transcript(include_str!("../../../../docs/tasks.md"));
+}
+
+/// Runs each `console` block of `page` against `heronfs dev`. A line that starts with `$ ` is
+/// a command, and the other lines are the expected output.
+fn check_transcript(page: &str) {
+    let blocks = page.split("```console\n").skip(1);
     let lines = blocks.flat_map(|block| block.lines().take_while(|line| *line != "```"));
     let (commands, expected): (Vec<_>, Vec<_>) = lines.partition(|line| line.starts_with("$ "));
     assert!(!commands.is_empty() && !expected.is_empty());
