@@ -30,6 +30,8 @@ pub(crate) struct Host {
     pub(crate) wall_time: UnixTime,
     /// It selects what a leader proposes. Applying an entry must not depend on it.
     pub(crate) feature_level: FeatureLevel,
+    /// The highest level that the state of a group has shown to be finalized.
+    pub(crate) stored_feature_level: FeatureLevel,
     pub(crate) has_led: bool,
     pub(crate) limits: CatchUpLimits,
     pub(crate) availability: Availability,
@@ -52,6 +54,7 @@ impl Host {
             now: BootTime::ZERO,
             wall_time: UnixTime(0),
             feature_level: FeatureLevel::LEVEL_2,
+            stored_feature_level: FeatureLevel::MIN,
             has_led: false,
             limits: CatchUpLimits::default(),
             availability: Availability::Available,

@@ -251,6 +251,8 @@ impl Group {
                 }
             }
         }
+        let level = &mut context.host.stored_feature_level;
+        *level = self.store().summary().feature_level.map_or(*level, |it| it.max(*level));
         Ok(())
     }
 

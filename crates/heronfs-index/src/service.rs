@@ -107,6 +107,12 @@ impl IndexService {
         self.host.has_led
     }
 
+    /// Returns the highest supported level that a local state shows to be finalized. The other peers
+    /// must learn it from this one, because `upgrade finalize` can end before it has told any.
+    pub fn get_stored_feature_level(&self) -> FeatureLevel {
+        self.host.stored_feature_level.min(FeatureLevel::MAX)
+    }
+
     /// Replaces the default limits.
     pub fn set_catch_up_limits(&mut self, limits: CatchUpLimits) {
         self.host.limits = limits;

@@ -3,19 +3,31 @@
 use heronfs_proto::index::{IndexError, MAX_REVOCATIONS, Page, VolumeRecord};
 use heronfs_proto::path::Name;
 use heronfs_proto::{Contact, FeatureLevel, Identity, RingKey, Role, VolumeId};
+use redb::ReadTransaction;
 
-use crate::ReplayRules;
 use crate::error::{Result, StorageError, check_argument, check_limit};
 use crate::keys;
 use crate::listing::collect_page;
 use crate::state::{State, Table, WritableState};
 use crate::validation::validate_credential_name;
+use crate::{Namespace, ReplayRules};
 
 /// Bounds a record; a group has at most 9 voters.
 const MAX_FOUNDING_VOTERS: u64 = 32;
 
+impl Namespace {
+    /// Returns the level that the root group has committed, or a higher one of an applied command.
+    pub fn get_finalized_level(
+        &self,
+        transaction: &ReadTransaction,
+    ) -> Result<FeatureLevel, StorageError> {
+        let state = self.load_state(transaction)?;
+        Ok(state.get_feature_level()?.max(state.header.min_rules.get_level()))
+    }
+}
+
 impl<T: Table> State<T> {
-    pub fn get_feature_level(&self) -> Result<FeatureLevel> {
+    pub fn get_feature_level(&self) -> Result<FeatureLevel, StorageError> {
         Ok(self.get(&keys::feature_level())?.unwrap_or(FeatureLevel::MIN))
     }
 

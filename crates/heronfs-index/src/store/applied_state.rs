@@ -3,7 +3,7 @@
 use heronfs_namespace::{Command, Namespace};
 use heronfs_proto::consensus::LogEntry;
 use heronfs_proto::index::{IndexResponse, UnixTime};
-use heronfs_proto::{GrantRemoval, VolumeId};
+use heronfs_proto::{FeatureLevel, GrantRemoval, VolumeId};
 use redb::{ReadTransaction, ReadableTableMetadata, WriteTransaction};
 
 use super::tables;
@@ -17,6 +17,8 @@ pub(crate) struct StateSummary {
     /// The time of the last command.
     pub(crate) time: UnixTime,
     pub(crate) record_count: u64,
+    /// The level that it shows to be finalized.
+    pub(crate) feature_level: Option<FeatureLevel>,
     pub(super) epochs: Vec<u64>,
 }
 
@@ -30,6 +32,7 @@ impl StateSummary {
             index,
             time: namespace.get_time(transaction)?,
             record_count: transaction.open_table(RawTable::new(namespace.table_name()))?.len()?,
+            feature_level: Some(namespace.get_finalized_level(transaction)?),
             epochs: namespace.list_epochs(transaction)?,
         })
     }

@@ -230,6 +230,7 @@ async fn run_service(
                 return;
             }
         }
+        network.raise_feature_level(service.get_stored_feature_level());
         job_runner.start_jobs(&mut service);
     }
 }

@@ -122,6 +122,22 @@ fn crashed_cluster_of_feature_level_2_opens_whole() {
     assert_archive_opens_whole("feature-level-2.tar.gz");
 }
 
+/// Runs the first step of `upgrade finalize`, which tells no peer.
+fn commit_max_level(cluster: &TestCluster) {
+    let runtime = Runtime::new().unwrap();
+    let client = create_admin_client(cluster, &runtime);
+    let mutation = Mutation::RaiseFeatureLevel(FeatureLevel::MAX);
+    runtime.block_on(client.mutate(Group::Root, mutation)).unwrap();
+}
+
+#[test]
+fn request_of_the_new_level_succeeds_if_the_finalization_ends_after_its_commit() {
+    let cluster = start_archived_cluster("feature-level-2.tar.gz");
+    cluster.put("/data/tree/file", b"content");
+    commit_max_level(&cluster);
+    cluster.run(&["rm", "-r", "/data/tree"]).expect_success();
+}
+
 #[test]
 fn cluster_stays_whole_if_all_peers_crash_after_any_step_of_the_finalization() {
     let cluster = start_archived_cluster("feature-level-2.tar.gz");
@@ -130,12 +146,7 @@ fn cluster_stays_whole_if_all_peers_crash_after_any_step_of_the_finalization() {
     );
     let level_2_record = fs::read(&level_paths[0]).unwrap();
     let all_peers = Vec::from_iter(0..PEER_COUNT);
-    let commit_level = || {
-        let runtime = Runtime::new().unwrap();
-        let client = create_admin_client(&cluster, &runtime);
-        let mutation = Mutation::RaiseFeatureLevel(FeatureLevel::MAX);
-        runtime.block_on(client.mutate(Group::Root, mutation)).unwrap();
-    };
+    let commit_level = || commit_max_level(&cluster);
     let finalize = || drop(cluster.run(&["upgrade", "finalize"]).expect_success());
     // It stores the header at the current level, and changes no output.
     let write_command = || drop(cluster.run(&["volume", "quota", "data", "1GB"]).expect_success());
