@@ -88,3 +88,27 @@ level 2 so was every byte of the states. A third state that switched to level 3 
 - **The checks of `Content-Encoding` and of stored hashes on read** are not replaced by a migration. They also decide for files that are edited today, such as a gzip
   file to which a mount appends a member. And a pass could not change retained versions, which `restore` brings back.
 - **The rules of format 2 and level 1** stay behind `ReplayRules`, for unapplied entries. The scan that spared a refused write of level 1 its rollback is deleted.
+
+## An attempt to break it
+
+By reading, and with real peers, mounts and S3 endpoints of 0.2.0 beside a development build of 0.3.0.
+
+| found | cause | fix |
+|---|---|---|
+| If `upgrade finalize` ended after its commit, `rm -r` failed, although `upgrade status` showed level 3. | Clients read the level from the root group, and only the command told the peers. The crash test sent no request of level 3 after that step. | Each voter raises its peer's level to that of its states, which also restores lost `feature-level` files. |
+| The same denial is possible during each finalization, and at a peer that has just returned. | A peer cannot tell a level that is not finalized from one that it has not learned. | It answers with its level. The caller retries if it knows a higher one. Trusting the caller's level would let a user finalize. |
+| Mixed voters differed after a client had set `heronfs-moved: x`, `heronfs-kept: x` or `+5`. | The typed fields normalized such text, or took it for a user's pair. | A text that the index would not have written stays beside the field. Refusing it could not work: a leader of 0.2.0 accepts it. |
+| `credential revoke MACHINE` of 0.2.0 printed "Revoked", and the machine stayed a peer. | That release revokes only files. | The root group refuses that request for a machine's name unless a field of level 3 is set. |
+| Nothing noticed a new variant of a request without a level. | | A test compares each variant with the fixtures of each released level. |
+
+No fault appeared in these:
+
+- The comparison with the state machine of 0.2.0: about 200,000 commands as before, and as many with malformed reserved keys once that was fixed.
+- A second random program with edits, copies of old versions, quotas, retention and epochs, 90,239 commands. Responses, queries and states were equal at level 2.
+  After a switch to level 3 nothing panicked, 0.2.0 decoded each response, and the usage returned to zero when all files had expired.
+- A bootstrap beside two peers of 0.2.0, which founds at level 2; then a forced recovery, a rollback of all peers, and a finalization with one peer off.
+- Under a mount and an endpoint of 0.2.0: wiped voters of both releases after 3,000 log entries, four crashes of all peers with random releases, a rollback,
+  a finalization under a lock, enrollment and a revocation.
+
+`codec::encode` still panics on a set `Since` field. Only a log command passes such a type to it, after the leader has checked the level. A bound on the type cannot
+exclude a nested field without a derive on every stored type.
