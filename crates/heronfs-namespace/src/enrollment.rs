@@ -125,6 +125,15 @@ impl<T: Table> State<T> {
         })
     }
 
+    /// Fails if a machine that is not revoked has `name`.
+    pub fn check_no_machine(&self, name: &str) -> Result<()> {
+        let record = self.follow_serial(&build_name_key(name))?;
+        Ok(check_argument(
+            record.is_none_or(|record| record.revoked.is_some()),
+            "an enrolled machine has this name and is not revoked; upgrade heronfs on this host",
+        )?)
+    }
+
     fn follow_serial(&self, key: &Key<u32>) -> Result<Option<MachineRecord>> {
         let get_record = |serial| self.get_required(&build_machine_key(serial));
         Ok(self.get(key)?.map(get_record).transpose()?)

@@ -123,7 +123,10 @@ impl WritableState<'_> {
             Mutation::Enrollment(mutation) => {
                 self.apply_enrollment_mutation(identity, mutation).map(Outcome::Enrollment)
             }
-            Mutation::Revoke { name } => self.revoke_credential(name).and(DONE),
+            Mutation::Revoke { name, ignores_machine } => {
+                self.revoke_credential(name)?;
+                if *ignores_machine { DONE } else { self.check_no_machine(name).and(DONE) }
+            }
         }
     }
 }

@@ -11,7 +11,8 @@ use heronfs_proto::enrollment::EnrollmentMutation;
 use heronfs_proto::index::{Mutation, Query, Reply, VolumeInfo, VolumeRecord};
 use heronfs_proto::path::Name;
 use heronfs_proto::{
-    Access, BootTime, Contact, GrantRemoval, MIN_COPIES, MachineName, Revocations, RingKey,
+    Access, BootTime, Contact, FeatureLevel, GrantRemoval, MIN_COPIES, MachineName, Revocations,
+    RingKey,
 };
 use heronfs_routing::Group;
 
@@ -139,7 +140,9 @@ impl Client {
             if let Some(MachineName { serial, .. }) = machine {
                 self.mutate_enrollment(EnrollmentMutation::RevokeMachine { serial }).await?;
             } else {
-                self.mutate(Group::Root, Mutation::Revoke { name: name.to_owned() }).await?;
+                let ignores_machine = self.has_feature_level(FeatureLevel::LEVEL_3).await?;
+                let mutation = Mutation::Revoke { name: name.to_owned(), ignores_machine };
+                self.mutate(Group::Root, mutation).await?;
             }
             // The whole list restores any name that the peers have lost.
             let (names, machines) =

@@ -128,14 +128,17 @@ fn root_group_assigns_one_uuid_to_a_name() {
         root.apply_mutation(build_creation(3)),
         Err(IndexError::AlreadyExists("/data".into()))
     );
-    root.apply_mutation(Mutation::Revoke { name: "analyst".into() }).unwrap();
+    root.apply_mutation(Mutation::Revoke { name: "analyst".into(), ignores_machine: true })
+        .unwrap();
 
     root.identity = build_identity(Role::Peer, "fleet");
     assert_eq!(
         root.run_query(Query::ListRevocations),
         Ok(Reply::Revocations(vec!["analyst".into()]))
     );
-    for mutation in [build_creation(4), Mutation::Revoke { name: "admin".into() }] {
+    for mutation in
+        [build_creation(4), Mutation::Revoke { name: "admin".into(), ignores_machine: true }]
+    {
         assert_eq!(root.apply_mutation(mutation), Err(IndexError::RoleDenied("fleet".into())));
     }
     let volume_result = Group::create_volume().run_query(Query::GetVolume(name));

@@ -165,3 +165,16 @@ fn machines_and_users_neither_read_nor_change_the_records() {
     }
     assert!(apply_change(&mut Group::create_volume(), build_token(TOKEN, 1)).is_err());
 }
+
+#[test]
+fn revocation_of_release_0_2_fails_for_the_name_of_a_machine_that_stays_enrolled() {
+    let group = &mut create_root(1);
+    enroll_machine(group, 1, "a").unwrap();
+    group.identity = build_identity(Role::Admin, "admin");
+    let build_revocation = |ignores_machine| Mutation::Revoke { name: "a".into(), ignores_machine };
+    let error = group.apply_mutation(build_revocation(false)).unwrap_err();
+    assert!(error.to_string().contains("upgrade heronfs"), "{error}");
+    group.apply_mutation(build_revocation(true)).unwrap();
+    apply_change(group, EnrollmentMutation::RevokeMachine { serial: 1 }).unwrap();
+    group.apply_mutation(build_revocation(false)).unwrap();
+}

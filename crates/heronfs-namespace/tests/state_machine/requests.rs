@@ -93,7 +93,8 @@ fn oversized_requests_are_refused() {
     let mut group = Group::create_volume();
     let request_id = group.create_request_id();
     let too_long = vec![Mutation::ConfirmRecovery; MAX_BATCH_LENGTH + 1];
-    let too_large = vec![Mutation::Revoke { name: "a".repeat(MAX_REQUEST_BYTES) }];
+    let too_large =
+        vec![Mutation::Revoke { name: "a".repeat(MAX_REQUEST_BYTES), ignores_machine: false }];
     for request in [
         IndexRequest::Mutate { request_id, mutations: too_long },
         IndexRequest::Mutate { request_id, mutations: too_large },

@@ -183,8 +183,14 @@ pub enum Mutation {
     CreateVolume { name: Name, volume_id: VolumeId, voters: Vec<Contact> },
     /// Root group: records that the group of `name` is founded. Administrators only.
     MarkVolumeFounded { name: Name },
-    /// Root group: revokes every credential named `name`, for good. Administrators only.
-    Revoke { name: String },
+    /// Root group: revokes every credential named `name`, for good. Administrators only. It revokes no
+    /// machine, which a client of release 0.2.0 cannot know. So unless `ignores_machine`, it fails if
+    /// a machine that is not revoked has that name.
+    Revoke {
+        name: String,
+        #[serde(default, with = "Since::<3>")]
+        ignores_machine: bool,
+    },
 
     /// Like `Commit`, for a version that consists of `slices`. They number the blobs of the current
     /// or retained version `base`, if any, and then those of `content`.
