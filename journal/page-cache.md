@@ -45,7 +45,8 @@ A grant moves an inode to the current version. Its holder needs pages, and a des
 | **Serve none beside one that is mapped, or has loaded a page without a `read`** | Chosen. The pages are dropped at the release, and lookups then return a new inode. `/proc/PID/maps` needs no right to trace; if it is unreadable, the descriptor counts as mapped. |
 
 What remains: while the holder has the pages, the other descriptor can start to map them, or pass them to `sendfile`. Neither sends a request. In 0.2.0 that
-needed a holder with a mapping. And a holder now gets `ESTALE` beside an outdated mapping, where its direct reads worked.
+needed a holder with a mapping. And a holder now gets `ESTALE` beside an outdated mapping, where its direct reads worked. `audit locks` keeps such readers open on purpose:
+in 8 minutes on 6 peers it found no violation, but 38 jobs of its `lockf` counter got `ESTALE` beside 252 that succeeded, also outside the faults.
 
 ### What replaced the tracing
 
