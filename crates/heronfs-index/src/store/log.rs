@@ -70,9 +70,19 @@ impl Log {
         if self.entries.len() <= entry_count * 5 / 4 && self.byte_count <= byte_count * 5 / 4 {
             return removed;
         }
+        // Each compaction is a write and a segment of the archive, so none removes only a few entries.
+        let max_bytes = if self.byte_count > MAX_BYTES { MAX_BYTES * 7 / 8 } else { MAX_BYTES };
+        let free_count = applied_index.min(required_index).saturating_sub(self.compacted.index);
+        let free_entries = self.entries.iter().take(free_count as usize);
+        if self.byte_count <= max_bytes
+            && free_entries.len() < entry_count / 4
+            && free_entries.map(|entry| entry.data.len()).sum::<usize>() < byte_count / 4
+        {
+            return removed;
+        }
         while self.compacted.index < applied_index
             && (self.entries.len() > entry_count || self.byte_count > byte_count)
-            && (self.compacted.index < required_index || self.byte_count > MAX_BYTES)
+            && (self.compacted.index < required_index || self.byte_count > max_bytes)
             && let Some(entry) = self.entries.pop_front()
         {
             self.byte_count -= entry.data.len();
@@ -85,4 +95,26 @@ impl Log {
 
 fn count_bytes(entries: impl Iterator<Item = LogEntry>) -> usize {
     entries.map(|entry| entry.data.len()).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn log_is_compacted_in_large_steps_behind_a_slow_or_a_stuck_member() {
+        let entry = LogEntry { term: 1, is_configuration: false, data: vec![0; 8 << 10].into() };
+        for lag in [3000, u64::MAX] {
+            let (mut log, mut compaction_count) = (Log::default(), 0);
+            for index in 1..=20_000u64 {
+                log.append(index, vec![entry.clone()]);
+                let required_index = index.saturating_sub(lag);
+                let retention =
+                    Retention { required_index, entry_count: 2048, byte_count: RETAINED_BYTES };
+                compaction_count += usize::from(!log.compact(index, retention).is_empty());
+                assert!(log.byte_count <= MAX_BYTES);
+            }
+            assert!((1..100).contains(&compaction_count), "{compaction_count} compactions");
+        }
+    }
 }
