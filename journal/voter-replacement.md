@@ -1,0 +1,70 @@
+# Replacing a voter of a large volume
+
+## Problem
+
+A measurement of release 0.2.0 with a million files found three faults.
+
+- With reads of 8 ms, exporting one window of a Raft snapshot blocked the index thread for longer than the election timeout. The next leader started at
+  page 0. Five voters that left 8 s apart made the volume unavailable.
+- Behind 30 Mbit/s and beside 6,000 writes/s, each Raft snapshot was outdated when it arrived, because the leader kept only 64 MiB of log.
+- A replaced voter deleted its state when it returned, so every night cost whole snapshots.
+
+## Keeping reads off the service's thread
+
+| option | verdict |
+|---|---|
+| Try a transaction without I/O, and repeat it in a job after a miss | Impossible. redb fails the whole database after any error of its backend, and release builds cannot unwind. |
+| Run transactions as stackful coroutines that yield at a miss | Not built. redb holds locks across some reads, so two coroutines on one thread can deadlock. |
+| Send every transaction to a worker thread | Not built. Each warm query and each commit would pay two more thread switches. |
+| Jobs that start on the service's thread, and hand the service to another thread before a read (chosen) | The service only sees jobs, so it stays deterministic. The handover is tokio's `block_in_place`, in the daemon alone. |
+
+The state in memory changes when a write is queued, and not when it has run. That left Raft, membership and recovery as they were. Only reads
+wait for a *summary* of the state that the database really has.
+
+Three things were found on the way:
+
+- redb reads every page of a table to delete it, with the write lock held: 200,000 reads for a million files. Tables are now renamed, and deleted in steps.
+- A tentative read used to see the committed entries whose application a follower had delayed, because the read triggered that first. A test depended on it,
+  and the read now waits for those entries.
+- A leader with a stalled disk used to be deposed, as a side effect of the block. Now a long write job counts as a slow fsync, which moves the leadership.
+
+redb still has one writer. A cold apply delays the log writes of the peer's other groups, by about 0.2 s plus one entry. A log outside redb would end that.
+
+## A transfer that survives its sender
+
+| option | verdict |
+|---|---|
+| The old leader continues as a follower | Not built. In a shutdown the leader usually changes because it is gone. |
+| The learner sends hashes of its ranges to the next leader | Not built. The new sender must read everything again, and uniform writes change every range. |
+| Copy without a transaction, and then the keys that changed | Not built. It needs write sets from the state machine, and changed records are 2.7 times as large as their log entries (381 and 140 bytes for a file). |
+| Several voters open a transaction after the same entry (chosen) | States are deterministic, so any range can come from any of them. It also spreads the reads over three disks, none of them the leader's. |
+
+The price is that three files grow while a transaction is open, instead of one.
+
+A scan learns of each page from the last, so one scan gives 0.4 MB/s at 8 ms. redb has no way to list split points. A source therefore splits a range at the
+middle byte between its next and its last key, and the learner asks for splits until its window is full. Parsing redb's branch pages to prefetch their children
+would have worked too, but depends on its file format.
+
+## The log, and kept copies
+
+Serving old entries through Raft's own storage (`LogTemporarilyUnavailable`) was the first plan. It would have needed a kept copy to become the member's log *before*
+it was current. A crash in between would leave a log that is older than the peer's recorded removal, which is an old disk that no administrator made. So the
+member replays entries on the spare slot, and Raft sees an ordinary snapshot at the end. The recovery model needed no change, and the same code serves
+an imported state, a kept copy and a member's own log.
+
+The archive is immutable segments of consecutive entries with a header each, behind `store/archive.rs`. An append-only log file can replace it without a change of
+the protocol: a source needs only "the applied entries after this position".
+
+Small states keep the leader's transfer, which peers of 0.2.0 need anyway. Thousands of small volumes then cost no archive, no probes and no copies.
+
+The random fault tests, run with every state counted as large, found two deadlocks in the first version:
+
+- Sources had to have *applied* an entry of the current generation. But a generation that is founded with empty disks commits nothing until those have caught up. Having
+  such an entry in the log suffices.
+- Two members with equally old disks chose each other as sources for good. A source must now have the entry that the leader has applied.
+
+A test with 10% loss found that one shared timeout doubled once for each lost request. Each request now keeps the deadline with which it was sent.
+
+## Results
+
+RESULTS
