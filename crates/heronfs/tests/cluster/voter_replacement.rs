@@ -87,19 +87,35 @@ fn large_volume_gets_a_new_voter_by_snapshot_and_a_former_one_by_the_log() {
     assert_eq!(cluster.list_paths("/data/5").len(), 500);
 }
 
+#[test]
+fn voters_answer_while_a_read_from_their_disks_does_not_end() {
+    let directory = tempfile::tempdir().unwrap();
+    let program = write_wrapper(directory.path(), PROGRAM);
+    let cluster = TestCluster::start_with(3, |options| options.program = program);
+    let runtime = Runtime::new().unwrap();
+    runtime.block_on(create_files(&connect_client(&runtime, &cluster), 0..5000));
+    cluster.kill_peers(&[0, 1, 2]);
+    cluster.restart_peers(&[0, 1, 2]).unwrap();
+    wait_for_voters(&cluster, 3);
+    set_read_delay(&directory.path().join("delays"), 600_000);
+    let listing = cluster.run(&["ls", "/data/2", "--timeout", "3s"]);
+    assert_ne!(listing.exit_code(), Some(0), "the listing needed no read");
+    let members = cluster.run(&["volume", "voters", "data", "--json"]).expect_json_lines();
+    assert!(members.iter().all(|member| member["state"] != "missing"), "{members:?}");
+}
+
 fn run_program(program: &str, arguments: &str) {
     let status = Command::new(program).args(arguments.split(' ')).status().unwrap();
     assert!(status.success(), "{program} {arguments}: {status}");
 }
 
-/// Writes a program that runs a peer of `HERONFS_BINARY` with the libraries of `tests/`.
-fn write_wrapper(directory: &Path) -> PathBuf {
+/// Writes a program that runs the peers of `binary` with the libraries of `tests/`.
+fn write_wrapper(directory: &Path, binary: &str) -> PathBuf {
     let (sources, output) =
         (concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests"), directory.display());
     let files = format!("{sources}/slow_disk.c {sources}/source_address.c");
     run_program("cc", &format!("-shared -fPIC -o {output}/preload.so {files}"));
     fs::write(directory.join("delays"), [0; 16]).unwrap();
-    let binary = std::env::var("HERONFS_BINARY").unwrap_or_else(|_| PROGRAM.to_owned());
     let script = format!(
         r#"#!/bin/sh
 if [ "$1" = peer ]; then
@@ -113,6 +129,13 @@ exec {binary} "$@"
     fs::write(&path, script).unwrap();
     fs::set_permissions(&path, fs::Permissions::from_mode(0o755)).unwrap();
     path
+}
+
+/// Delays each read that misses a voter's own cache, as if the kernel had not cached the file.
+fn set_read_delay(delays_path: &Path, delay_ms: u32) {
+    let range = [delay_ms, delay_ms + u32::from(delay_ms > 0)].map(u32::to_ne_bytes);
+    let file = fs::File::options().write(true).open(delays_path).unwrap();
+    file.write_all_at(range.as_flattened(), 8).unwrap();
 }
 
 fn read_loopback_bytes() -> u64 {
@@ -156,7 +179,7 @@ impl Benchmark {
 
     /// Starts every peer, and deletes the index of each that is no voter.
     fn reset_cluster(&self) {
-        self.set_read_delay(0);
+        set_read_delay(&self.delays_path, 0);
         self.cluster.restart_peers(&Vec::from_iter(0..PEER_COUNT)).unwrap();
         assert!(self.wait_for_all_voters());
         let voters = wait_for_voters(&self.cluster, 9);
@@ -168,13 +191,6 @@ impl Benchmark {
         }
     }
 
-    /// Delays each read that misses a voter's own cache, as if the kernel had not cached the file.
-    fn set_read_delay(&self, delay_ms: u32) {
-        let range = [delay_ms, delay_ms + u32::from(delay_ms > 0)].map(u32::to_ne_bytes);
-        let file = fs::File::options().write(true).open(&self.delays_path).unwrap();
-        file.write_all_at(range.as_flattened(), 8).unwrap();
-    }
-
     fn make_reads_cold(&self) {
         for peer in 0..PEER_COUNT {
             if let Ok(file) = fs::File::open(get_index_path(&self.cluster, peer)) {
@@ -182,7 +198,7 @@ impl Benchmark {
             }
         }
         let delay = std::env::var("HERONFS_READ_DELAY_MS");
-        self.set_read_delay(delay.map_or(8, |text| text.parse().unwrap()));
+        set_read_delay(&self.delays_path, delay.map_or(8, |text| text.parse().unwrap()));
     }
 
     /// Runs `action` beside a client that writes and reads random files, and prints the figures.
@@ -332,7 +348,8 @@ fn measure_voter_replacement() {
     let file_count =
         read_variable("HERONFS_FILE_COUNT").map_or(1_000_000, |it| it.parse().unwrap());
     let directory = tempfile::tempdir().unwrap();
-    let program = write_wrapper(directory.path());
+    let program =
+        write_wrapper(directory.path(), &read_variable("HERONFS_BINARY").unwrap_or(PROGRAM.into()));
     let cluster_directory = read_variable("HERONFS_CLUSTER_DIRECTORY")
         .map_or_else(|| directory.path().join("cluster"), PathBuf::from);
     let is_new = !cluster_directory.exists();
