@@ -120,13 +120,16 @@ fn one_raft_snapshot_suffices_beside_writes_that_outgrow_the_archive() {
     let snapshot_bytes = cluster.measure_snapshot(voters[4], 5);
     cluster.link_bytes_per_second = Some(snapshot_bytes as f64 / 20.0);
     cluster.replace_disk(voters[4], MemoryStorage::default());
-    // These entries are refused, so the log grows by half of the link's rate and the state does not.
+    // These entries are refused, so the state stays as it is. The log grows by twice its size during
+    // the Raft snapshot, and then at half of the link's rate.
     let name = "x".repeat(250);
     let mutation_count = snapshot_bytes / 40 / name.len();
     let (start, mut has_new_leader) = (cluster.now, false);
     while cluster.peers[voters[4]].hosting.is_none() {
-        assert!(cluster.now - start < seconds(90), "the learner has not caught up");
-        let _ = cluster.mutate(voters[1], vec![build_mkdir(&name); mutation_count]);
+        assert!(cluster.now - start < seconds(200), "the learner has not caught up");
+        for _ in 0..if cluster.snapshot_bytes < snapshot_bytes { 4 } else { 1 } {
+            let _ = cluster.mutate(voters[1], vec![build_mkdir(&name); mutation_count]);
+        }
         cluster.run_for(seconds(1));
         // A new leader has none of these entries in memory.
         if cluster.now - start > seconds(15) && !std::mem::replace(&mut has_new_leader, true) {
