@@ -7,7 +7,6 @@ mod discarded_tables;
 mod jobs;
 
 use std::cell::{Cell, OnceCell, RefCell};
-use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::ops::Range;
 use std::sync::Arc;
@@ -20,9 +19,9 @@ use parking_lot::RwLock;
 use redb::{Builder, ReadTransaction, ReadableDatabase, WriteTransaction};
 
 pub(crate) use self::discarded_tables::{RawTable, TableDeletion, find_discarded_table};
-pub(crate) use self::jobs::Pending;
 pub use self::jobs::{DatabaseJob, MAX_DATABASE_JOB_COUNT};
-use self::jobs::{JobKind, JobQueue, Operation, SharedHandle};
+pub(crate) use self::jobs::{FinishedJob, JobKind, Pending};
+use self::jobs::{JobQueue, Operation, SharedHandle};
 use crate::IndexStorage;
 use crate::backend::{ChecksummedBackend, ReadAhead, WriteBehindBackend, is_read_error};
 
@@ -287,17 +286,17 @@ impl Database {
         self.jobs.borrow().get_write_start()
     }
 
-    /// Ends the job `number`. Returns the groups that wait for it, and its duration if it wrote.
+    /// Ends the job `number`. Returns `None` if it is from before the database was closed.
     pub(crate) fn finish_job(
         &mut self,
         now: BootTime,
         number: u64,
-    ) -> StorageResult<(BTreeSet<RingKey>, Duration)> {
+    ) -> StorageResult<Option<FinishedJob>> {
         let Some(job) = self.jobs.get_mut().finish_job(now, number)? else {
-            return Ok(Default::default());
+            return Ok(None);
         };
         match job.kind {
-            JobKind::Read => return Ok((job.group_keys, Duration::ZERO)),
+            JobKind::Read => return Ok(Some(job)),
             JobKind::Sync => self.last_committed_sync = self.last_started_sync,
             JobKind::Write | JobKind::Compaction => {}
         }
@@ -307,7 +306,7 @@ impl Database {
             self.apply_limit + self.apply_limit / 8
         }
         .clamp(APPLY_BYTES.start, APPLY_BYTES.end);
-        Ok((job.group_keys, job.duration))
+        Ok(Some(job))
     }
 
     /// Returns whether the backend has queued the writes of a sync.

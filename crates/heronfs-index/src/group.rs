@@ -238,6 +238,12 @@ impl Group {
         self.store_mut().durability.poll_syncs(context);
     }
 
+    /// Sends the answers of a job that has just finished. Returns whether the job needs nothing else,
+    /// which saves a pass over the group for each batch of queries.
+    pub(crate) fn answer_queries(&mut self, context: &mut Context) -> bool {
+        self.requests.answer_finished_batch(context, self.get_leader(context.now).is_some())
+    }
+
     /// Passes on the results of the commands that the database has applied.
     fn poll_applied(&mut self, context: &mut Context) -> StorageResult {
         for applied in self.store_mut().poll_applied()? {

@@ -283,7 +283,7 @@ impl Leader {
         };
         let Some(result) = check.take_value() else { return };
         self.maintenance_check = None;
-        if result.is_some_and(|(_, is_due)| is_due) {
+        if result == Some(true) {
             self.maintenance_index = self.clock.propose_command(node, &command);
             node.raft.bcast_append();
         } else {

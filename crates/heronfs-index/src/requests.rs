@@ -224,7 +224,6 @@ impl Requests {
         instance: Option<&Instance>,
         describe_wait: impl FnOnce() -> Option<String>,
     ) {
-        self.answer_reads(context, instance.and_then(|it| it.get_leader(context.now)).is_some());
         if let Some(instance) = instance {
             self.start_reads(context, instance);
             if let Some(leader) = instance.get_leader(context.now) {
@@ -307,6 +306,20 @@ impl Requests {
         }
     }
 
+    /// Returns whether it has answered a batch, and no request needs [`Self::process_pending`] for that.
+    pub(crate) fn answer_finished_batch(
+        &mut self,
+        context: &mut Context,
+        has_leader: bool,
+    ) -> bool {
+        let count_unanswered = |it: &Self| it.forwarded.len() + it.closed_replies.count_held();
+        let (batch_count, unanswered_count) = (self.batches.len(), count_unanswered(self));
+        self.answer_reads(context, has_leader);
+        self.batches.len() < batch_count
+            && batch_count < MAX_BATCH_COUNT
+            && count_unanswered(self) == unanswered_count
+    }
+
     /// Answers the queries whose jobs have finished.
     fn answer_reads(&mut self, context: &mut Context, has_leader: bool) {
         for batch in std::mem::take(&mut self.batches) {
@@ -314,7 +327,7 @@ impl Requests {
                 self.batches.push(batch);
                 continue;
             };
-            let Some((_, responses)) = result else {
+            let Some(responses) = result else {
                 let reason = "the voter has discarded its state";
                 batch.reads.into_iter().for_each(|pending| pending.fail(context.host, reason));
                 continue;
@@ -325,8 +338,6 @@ impl Requests {
                     && (statuses.contains(&BlobStatus::Dead) || !has_leader)
                 {
                     self.forward_request(pending);
-                    // The next pass starts to measure the leader's silence.
-                    context.wake_at(context.now);
                 } else {
                     self.closed_replies.send_or_hold(context, pending, response);
                 }

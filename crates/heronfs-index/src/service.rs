@@ -15,7 +15,7 @@ use heronfs_proto::{BootTime, Contact, FeatureLevel, Identity, PeerId, RingKey, 
 
 use crate::context::{Context, Host, Sender};
 use crate::database::{
-    StorageResult, TableDeletion, find_discarded_table, is_corruption, is_unreadable,
+    JobKind, StorageResult, TableDeletion, find_discarded_table, is_corruption, is_unreadable,
 };
 use crate::failed_storage::{FailedStorage, describe_stores};
 use crate::group::Group;
@@ -218,11 +218,24 @@ impl IndexService {
     fn finish_database_job(&mut self, number: u64) {
         let Host { now, database, disk, .. } = &mut self.host;
         match database.finish_job(*now, number) {
-            Ok((mut group_keys, write_duration)) => {
-                disk.record_transaction(write_duration);
-                disk.transaction_start = database.get_write_start();
-                self.dirty_keys.append(&mut group_keys);
+            Ok(Some(job)) if job.kind == JobKind::Read => {
+                for key in job.group_keys {
+                    let Some(group) = self.groups.get_mut(&key) else { continue };
+                    if !group.answer_queries(&mut Context::new(
+                        &mut self.host,
+                        group.id,
+                        group.member_id,
+                    )) {
+                        self.dirty_keys.insert(key);
+                    }
+                }
             }
+            Ok(Some(mut job)) => {
+                disk.record_transaction(job.duration);
+                disk.transaction_start = None;
+                self.dirty_keys.append(&mut job.group_keys);
+            }
+            Ok(None) => {}
             Err(error) => self.handle_storage_error(&error),
         }
     }

@@ -11,6 +11,7 @@ mod spare_copy;
 pub(crate) mod tables;
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use heronfs_namespace::{Command, Genesis, Namespace, StorageError};
 use heronfs_proto::codec::decode;
@@ -23,8 +24,8 @@ use heronfs_proto::{Identity, PeerId, RingKey, Role, VolumeId};
 use redb::{ReadTransaction, WriteTransaction};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::applied_state::{Applied, PendingRead, StateSummary};
-use self::applied_state::{apply_commands, read_state};
+use self::applied_state::apply_commands;
+pub(crate) use self::applied_state::{Applied, StateSummary};
 use self::archive::{Archive, measure_prefix};
 pub(crate) use self::archive::{ArchiveLimits, has_expired};
 use self::durability::Durability;
@@ -56,6 +57,9 @@ impl GroupRecord {
     }
 }
 
+/// The result of [`Store::read_state`], or `None` if the state machine was replaced first.
+pub(crate) type PendingRead<T> = Pending<Option<T>>;
+
 /// The durable state of one group.
 #[derive(Debug)]
 pub(crate) struct Store {
@@ -68,6 +72,8 @@ pub(crate) struct Store {
     /// The summaries after those writes, the oldest first.
     pending_summaries: VecDeque<Pending<StateSummary>>,
     pending_results: VecDeque<Pending<Vec<Applied>>>,
+    /// It is dropped before the write that replaces the state machine is queued.
+    state_token: Arc<()>,
     /// The last configuration in the log, committed or not.
     last_configuration: Option<Configuration>,
     /// The epochs that the log has started or superseded, committed or not. The current one is last.
@@ -99,6 +105,7 @@ impl Store {
             summary: StateSummary::default(),
             pending_summaries: VecDeque::new(),
             pending_results: VecDeque::new(),
+            state_token: Arc::default(),
             last_configuration: None,
             epochs: Vec::new(),
             is_stored: false,
@@ -224,13 +231,18 @@ impl Store {
         self.record.get_namespace()
     }
 
-    /// Calls `read` in a job, on the state machine of [`Self::summary`] or a later one.
+    /// Calls `read` in a job, on the state machine of [`Self::summary`] or a later one, which must exist.
     pub(crate) fn read_state<T: Send + 'static>(
         &self,
         database: &Database,
         read: impl FnOnce(&ReadTransaction, &Namespace) -> StorageResult<T> + Send + 'static,
     ) -> PendingRead<T> {
-        read_state(database, self.record.group_id, self.summary.index.max(1), read)
+        assert!(self.summary.index > 0, "group {} has no readable state", self.record.group_id);
+        let (namespace, token) = (self.get_namespace(), Arc::downgrade(&self.state_token));
+        database.read(Some(self.get_key()), move |transaction| {
+            // While the token exists, `transaction` has begun before any replacement.
+            (token.strong_count() > 0).then(|| read(&transaction, &namespace)).transpose()
+        })
     }
 
     /// Returns the state that a snapshot is imported into.
@@ -509,7 +521,7 @@ impl Store {
         (self.record.applied, self.record.compacted) = (position, position);
         self.record.configuration = configuration;
         (self.log, self.epochs) = (Log::new(position), Vec::new());
-        (self.summary, self.pending_summaries) = Default::default();
+        (self.summary, self.pending_summaries, self.state_token) = Default::default();
         self.durability.truncate_log(0);
         self.request_sync(database);
         self.update_last_configuration()?;

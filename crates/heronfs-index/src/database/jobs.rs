@@ -168,7 +168,7 @@ fn run_operations(handle: &redb::Database, operations: Vec<Operation>, is_sync: 
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum JobKind {
+pub(crate) enum JobKind {
     Read,
     Write,
     Sync,
@@ -185,11 +185,11 @@ struct RunningJob {
 }
 
 /// A job that has succeeded, and whose values are stored.
-pub(super) struct FinishedJob {
-    pub(super) kind: JobKind,
-    pub(super) duration: Duration,
+pub(crate) struct FinishedJob {
+    pub(crate) kind: JobKind,
+    pub(crate) duration: Duration,
     /// The groups that wait for one of its values.
-    pub(super) group_keys: BTreeSet<RingKey>,
+    pub(crate) group_keys: BTreeSet<RingKey>,
 }
 
 /// The operations that wait for a job, and the jobs that run.

@@ -96,7 +96,8 @@ impl QueuedRequest {
             })
         });
         match response.take_value().flatten() {
-            Some((index, response)) => Admission::Reply(index, response),
+            // The job has seen no later entry.
+            Some(response) => Admission::Reply(node.get_applied_index(), response),
             None => Admission::AwaitJob,
         }
     }
@@ -119,10 +120,10 @@ impl QueuedRequest {
             (time, check)
         });
         match check.take_value().flatten() {
-            Some((_, true)) => Admission::Refuse(
+            Some(true) => Admission::Refuse(
                 "the name is reserved, and its owner has had no time to renew that",
             ),
-            Some((_, false)) => Admission::Propose,
+            Some(false) => Admission::Propose,
             None => Admission::AwaitJob,
         }
     }

@@ -3,11 +3,10 @@
 use heronfs_namespace::{Command, Namespace};
 use heronfs_proto::consensus::LogEntry;
 use heronfs_proto::index::{IndexResponse, UnixTime};
-use heronfs_proto::{FeatureLevel, GrantRemoval, VolumeId};
+use heronfs_proto::{FeatureLevel, GrantRemoval};
 use redb::{ReadTransaction, ReadableTableMetadata, WriteTransaction};
 
-use super::tables;
-use crate::database::{Database, Pending, RawTable, StorageResult};
+use crate::database::{RawTable, StorageResult};
 
 /// What a member needs to know of a state machine without a job.
 #[derive(Clone, Debug, Default)]
@@ -63,24 +62,4 @@ pub(super) fn apply_commands(
         }
     }
     Ok(results)
-}
-
-/// The result of [`read_state`]: the last entry that the state included, and the value. It is `None`
-/// if the state was deleted first.
-pub(crate) type PendingRead<T> = Pending<Option<(u64, T)>>;
-
-/// Calls `read` in a job, on a state machine of `group_id` that includes the entry `min_index`.
-pub(super) fn read_state<T: Send + 'static>(
-    database: &Database,
-    group_id: VolumeId,
-    min_index: u64,
-    read: impl FnOnce(&ReadTransaction, &Namespace) -> StorageResult<T> + Send + 'static,
-) -> PendingRead<T> {
-    database.read(Some(group_id.ring_key()), move |transaction| {
-        // Writes that were queued later may have run, and a Raft snapshot changes the slot.
-        let record = tables::read_record(&transaction, group_id.ring_key())?;
-        let record = record.filter(|it| it.group_id == group_id && it.applied.index >= min_index);
-        let Some(record) = record else { return Ok(None) };
-        Ok(Some((record.applied.index, read(&transaction, &record.get_namespace())?)))
-    })
 }

@@ -42,15 +42,6 @@ pub(super) fn read_records(transaction: &ReadTransaction) -> StorageResult<Vec<G
     rows.map(|row| Ok(decode_record(row.map_err(convert_error)?.1.value())?)).collect()
 }
 
-pub(super) fn read_record(
-    transaction: &ReadTransaction,
-    key: RingKey,
-) -> StorageResult<Option<GroupRecord>> {
-    let Some(table) = open_if_exists(transaction, GROUPS)? else { return Ok(None) };
-    let row = table.get(key.0).map_err(convert_error)?;
-    Ok(row.map(|value| decode_record(value.value())).transpose()?)
-}
-
 pub(super) fn write_record(transaction: &WriteTransaction, record: &GroupRecord) -> StorageResult {
     let mut table = transaction.open_table(GROUPS).map_err(convert_error)?;
     table.insert(record.group_id.ring_key().0, &*encode_record(record)).map_err(convert_error)?;
