@@ -67,4 +67,24 @@ A test with 10% loss found that one shared timeout doubled once for each lost re
 
 ## Results
 
-RESULTS
+[docs/performance.md](../docs/performance.md#replacing-a-voter) has the scenarios. Its first three rows were measured before read-ahead, without LTO. The delay of
+8 ms does not depend on the kernel's cache, so read-ahead cannot change them.
+
+| change | gain alone, one run each |
+|---|---|
+| Jobs | Not measured alone with real processes. In virtual time, the leader's transfer with cold reads ends without an election. |
+| Concurrent ranges from three sources | 28 MB/s with delayed reads, where one scan can reach 0.4 (calculated). |
+| Read-ahead of 1 MiB | On a disk of 450 IOPS, 111 MB take 4.0 s instead of 33.9 s. Concurrency alone did nothing for such a disk, and that run also had an unexplained change of leader. |
+| The archive and kept copies | 12 MB instead of 382 MB after 100,000 changes. The time barely falls, from 11.4 to 8.7 s, because applying a change costs 75 µs. |
+| The lease on the archive | One Raft snapshot behind 30 Mbit/s: 317 s beside 5,940 writes/s on 6 cores, and 264 s beside 3,850 on 3. The learner was short of CPU time in both. |
+
+The guess that jobs cost a warm request nothing was wrong. Three alternating runs against 0.2.0, on a loaded machine, with the other changes of 0.3.0 in the new binary:
+
+| figure | 0.2.0 | first version |
+|---|---|---|
+| CPU time of the index thread for one open, µs | 17.4, 19.0, 18.3 | 22.6, 24.7, 25.5 |
+| Median `stat`, µs | 1,340, 726, 687 | 865, 813, 780 |
+| Median write, ms | 2.08, 1.69, 1.63 | 1.97, 1.88, 2.01 |
+
+A profile showed a second pass over the group for each batch of queries, and a read of the group's record in each job. Both are gone. About a third of the
+difference was the decoding of the new stored encoding. A write still costs one more pass on the leader.
