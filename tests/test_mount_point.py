@@ -4,7 +4,7 @@ import subprocess
 
 import pytest
 
-from local_cluster import TIMEOUT_S, wait_until
+from local_cluster import BINARY, TIMEOUT_S, wait_until
 
 
 def test_second_mount_on_one_directory_is_refused(cluster, tmp_path, prefix):
@@ -13,6 +13,18 @@ def test_second_mount_on_one_directory_is_refused(cluster, tmp_path, prefix):
         with cluster.start("mount", tmp_path / "mount") as second_daemon:
             assert second_daemon.wait(30) == 1
         assert path.exists()
+
+
+def test_second_mount_on_the_covered_working_directory_is_refused(cluster, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    with cluster.start_mount(tmp_path), cluster.start("mount", ".") as second_daemon:
+        assert second_daemon.wait(30) == 1
+
+
+def test_mount_fails_while_another_program_locks_its_directory(cluster, tmp_path):
+    argv = ["flock", tmp_path, "timeout", "--signal=KILL", "60", BINARY, "mount", tmp_path]
+    result = subprocess.run(argv, env=cluster.environment, capture_output=True)
+    assert (result.returncode, b"flock" in result.stderr) == (1, True)
 
 
 def test_one_of_several_concurrent_mounts_succeeds(cluster, tmp_path):
