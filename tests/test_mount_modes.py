@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import TIMEOUT_S
+from local_cluster import BINARY, TIMEOUT_S, wait_until
 from mount_helpers import create_directory
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="changing the user needs root")
@@ -122,3 +122,22 @@ def test_working_directory_follows_the_mode_that_another_host_sets(directory, se
         assert create_subdirectory("second") == 1
         second_directory.chmod(0o755)
         assert create_subdirectory("third") == 0
+
+
+def test_modes_apply_to_a_job_of_the_shell_that_became_the_daemon(
+    cluster, directory, prefix, tmp_path
+):
+    directory.write_remote("file", b"old")
+    (directory / "file").chmod(0o444)
+    job = f"read line; if true > {tmp_path}/data/{prefix}/file; then echo yes; else echo no; fi"
+    script = f'exec 3<&0; "$@" <&3 & exec {BINARY} mount {tmp_path} > /dev/null'
+    argv = ["sh", "-c", script, "sh", *CALLERS["owner"], "sh", "-c", job]
+    options = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "env": cluster.environment}
+    with subprocess.Popen(argv, **options) as daemon:
+        try:
+            wait_until(tmp_path.is_mount, "the mount")
+            daemon.stdin.close()
+            assert daemon.stdout.readline() == b"no\n"
+        finally:
+            daemon.terminate()
+    assert directory.read_remote("file") == b"old"

@@ -114,7 +114,7 @@ pub async fn serve_mount(
     drop(free_mount_point);
     let mut command =
         file_system.watchdog.build_command(session.as_fd(), &options.watchdog_arguments)?;
-    let watchdog = command.spawn()?;
+    let watchdog = file_system.watchdog.spawn_process(&mut command)?;
     let supervision = supervise_watchdog(&file_system.watchdog, command, watchdog, || {
         file_system.resend_page_deadlines();
     });

@@ -12,7 +12,6 @@ use crate::credentials::Credentials;
 use crate::errno::Result;
 use crate::inode::Inode;
 use crate::inode_table::ROOT_INODE;
-use crate::processes::read_ancestry;
 
 /// A check waits at most this long for the current mode of a directory, and then uses the known one.
 const MODE_REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
@@ -47,9 +46,8 @@ impl FileSystem {
         if is_directory {
             Box::pin(self.refresh_directory(&inode)).await;
         }
-        let is_watchdog =
-            || read_ancestry(caller.thread_id).is_some_and(|ids| ids.contains(&std::process::id()));
-        if has_access() || is_watchdog() { Ok(()) } else { Err(Errno::EACCES) }
+        let is_permitted = has_access() || self.watchdog.has_thread(caller.thread_id);
+        if is_permitted { Ok(()) } else { Err(Errno::EACCES) }
     }
 
     async fn refresh_directory(&self, directory: &Arc<Inode>) {

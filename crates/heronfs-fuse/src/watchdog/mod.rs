@@ -26,7 +26,7 @@ use tokio::process::{Child, Command};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
-use crate::processes::{parse_field, read_thread_state};
+use crate::processes::{parse_field, read_process_id, read_thread_state};
 
 const FUSE_DEV_IOC_CLONE: Opcode = opcode::read::<u32>(229, 0);
 const GENERATION_VARIABLE: &str = "WATCHDOG_GENERATION";
@@ -37,6 +37,7 @@ pub(crate) struct Watchdog {
     daemon_end: File,
     watchdog_end: OwnedFd,
     pending_tasks: Arc<Mutex<PendingTasks>>,
+    process_id: Mutex<Option<u32>>,
 }
 
 #[derive(Default)]
@@ -53,7 +54,8 @@ impl Watchdog {
             socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
         let daemon_end = File::from(daemon_end);
         let mut replies = daemon_end.try_clone()?;
-        let watchdog = Self { daemon_end, watchdog_end, pending_tasks: Arc::default() };
+        let (pending_tasks, process_id) = Default::default();
+        let watchdog = Self { daemon_end, watchdog_end, pending_tasks, process_id };
         let pending_tasks = watchdog.pending_tasks.clone();
         std::thread::Builder::new().spawn(move || {
             let mut reply = [0; 9];
@@ -67,6 +69,19 @@ impl Watchdog {
             }
         })?;
         Ok(watchdog)
+    }
+
+    /// Starts the process of `command`, which is from [`Self::build_command`].
+    pub(crate) fn spawn_process(&self, command: &mut Command) -> io::Result<Child> {
+        // Its first request can precede the return of `spawn`.
+        let mut process_id = self.process_id.lock();
+        command.spawn().inspect(|child| *process_id = child.id())
+    }
+
+    /// Returns whether `thread_id` is the watchdog's. The daemon also has other children: the jobs of a
+    /// shell that has called `exec`, and as process 1 every orphan.
+    pub(crate) fn has_thread(&self, thread_id: u32) -> bool {
+        read_process_id(thread_id).is_some_and(|id| *self.process_id.lock() == Some(id))
     }
 
     /// Once this returns, the watchdog acts on `message` even if the daemon is paused.
@@ -169,8 +184,8 @@ pub(crate) async fn supervise_watchdog(
         }
         tracing::warn!(?status, "restarting the watchdog process");
         tokio::spawn(async move { child.wait().await });
-        child =
-            command.env(GENERATION_VARIABLE, watchdog.begin_generation().to_string()).spawn()?;
+        command.env(GENERATION_VARIABLE, watchdog.begin_generation().to_string());
+        child = watchdog.spawn_process(&mut command)?;
         on_restart();
     }
 }
