@@ -17,7 +17,7 @@ use crate::draft_content::DraftContent;
 use crate::errno::Result;
 use crate::inode_table::Location;
 use crate::kernel_cache::KernelCache;
-use crate::local_time::LocalTime;
+use crate::local_time::{LocalTime, RemoteCommit};
 use crate::lock_table::Lock;
 use crate::operations::ObservedVersion;
 
@@ -72,6 +72,8 @@ pub(crate) struct InodeState {
     /// `ctime`, which never decreases.
     pub changed: UnixTime,
     pub local_time: Option<LocalTime>,
+    /// The last version of another client that was compared with the draft.
+    pub remote_commit: Option<RemoteCommit>,
     /// A writer of the draft has been sent the attributes since their last change.
     pub has_writer_seen_times: bool,
     pub handles: BTreeMap<u64, Handle>,
@@ -178,6 +180,7 @@ impl Inode {
             changed: entry.changed(),
             last_remote_version: entry.version,
             local_time: None,
+            remote_commit: None,
             has_writer_seen_times: false,
             entry,
             validated_at,

@@ -1,9 +1,21 @@
 //! The times that this mount reports in place of those of the index (journal/mount-times.md).
 
+use std::time::Duration;
+
 use heronfs_client::{Entry, VersionId};
+use heronfs_proto::BootTime;
 use heronfs_proto::index::UnixTime;
 
 use crate::inode::InodeState;
+
+/// When another client has committed `version`, on this host's monotonic clock.
+#[derive(Clone, Copy)]
+pub(crate) struct RemoteCommit {
+    pub version: VersionId,
+    pub measured_at: BootTime,
+    /// The duration from the commit to `measured_at`.
+    pub age: Duration,
+}
 
 /// A modification time that holds until the entry changes in the index.
 #[derive(Clone, Copy)]

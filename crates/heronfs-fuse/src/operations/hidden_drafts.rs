@@ -5,16 +5,17 @@
 //! appends behind the version, or fails its writers.
 
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use heronfs_client::{Entry, Name};
 use heronfs_proto::BootTime;
+use heronfs_proto::index::UnixTime;
 
 use super::FileSystem;
 use super::commit::CommitCause;
-use crate::draft::DraftKind;
+use crate::draft::{Draft, DraftKind};
 use crate::draft_content::can_replace;
 use crate::inode::{Inode, InodeState};
+use crate::local_time::RemoteCommit;
 
 impl InodeState {
     /// Returns whether the draft has all of the content, and its commit will replace `current`.
@@ -28,24 +29,50 @@ impl InodeState {
                     && !draft.has_outlasted_lock
             })
     }
-
-    /// Returns whether readers get the draft instead of `current`. Clocks decide only that, and no commit.
-    pub(super) fn supersedes(&self, current: &Entry) -> bool {
-        let age = SystemTime::from(current.created).elapsed().unwrap_or_default();
-        self.will_replace(current)
-            && self.draft.as_ref().is_some_and(|draft| BootTime::now() - draft.changed_at <= age)
-    }
 }
 
 impl FileSystem {
+    /// Returns whether readers get the draft of `inode` instead of `current`. Clocks decide only that,
+    /// and no commit.
+    pub(super) async fn is_draft_later(&self, inode: &Inode, current: &Entry) -> bool {
+        if !inode.lock_state().will_replace(current) {
+            return false;
+        }
+        let known = inode.lock_state().remote_commit.filter(|it| it.version == current.version);
+        let commit = match known {
+            Some(commit) => commit,
+            None => Box::pin(self.measure_commit(&inode.volume, current)).await,
+        };
+        let mut state = inode.lock_state();
+        state.remote_commit = Some(commit);
+        let is_later = |draft: &Draft| commit.measured_at - draft.changed_at <= commit.age;
+        state.will_replace(current) && state.draft.as_ref().is_some_and(is_later)
+    }
+
+    /// The index has dated `current`. Its clock is read between two instants, which bound the error of
+    /// this host's. In an outage only the latter is known.
+    async fn measure_commit(&self, volume: &Name, current: &Entry) -> RemoteCommit {
+        let requested_at = BootTime::now();
+        let info = match self.is_index_writable(volume).await {
+            true => self.client.get_volume_info(volume).await.ok(),
+            false => None,
+        };
+        let (measured_at, mut age) =
+            (BootTime::now(), UnixTime::now().measure_since(current.created));
+        if let Some(min_age) = info.map(|info| info.changed.measure_since(current.created)) {
+            age = age.clamp(min_age, min_age + (measured_at - requested_at));
+        }
+        RemoteCommit { version: current.version, measured_at, age }
+    }
+
     /// Returns the inode of the node of `current` whose writes are the latest and will replace it.
-    pub(super) fn find_replacing_inode(
+    pub(super) async fn find_replacing_inode(
         &self,
         volume: &Name,
         current: &Entry,
     ) -> Option<Arc<Inode>> {
-        let latest = self.lock_inodes().list_open_inodes(volume, current.node_id()).pop();
-        latest.filter(|inode| inode.lock_state().supersedes(current))
+        let latest = self.lock_inodes().list_open_inodes(volume, current.node_id()).pop()?;
+        self.is_draft_later(&latest, current).await.then_some(latest)
     }
 
     /// Commits the writes that a lookup, which has found the inode `number`, would hide. Returns whether

@@ -263,7 +263,7 @@ impl FileSystem {
         requested_at: BootTime,
         thread_id: u32,
     ) -> InodeAttributes {
-        if let Some(inode) = self.find_replacing_inode(volume, &entry) {
+        if let Some(inode) = self.find_replacing_inode(volume, &entry).await {
             return self.publish_inode(&mut self.lock_inodes(), inode, location);
         }
         let mut replaced_number = None;

@@ -80,7 +80,7 @@ impl FileSystem {
         }
         let file = result.map_err(translate_node_error)?;
         let is_same_node = file.entry().node_id() == locked.lock_state().entry.node_id();
-        if is_same_node && locked.lock_state().supersedes(file.entry()) {
+        if is_same_node && self.is_draft_later(inode, file.entry()).await {
             return Ok(());
         }
         if !is_same_node || !self.follow_version(&mut locked, file.entry(), requested_at).await {
