@@ -1,7 +1,9 @@
 //! An estimate of the cluster's free space from the view of one peer.
 
+use std::cmp::Reverse;
 use std::iter::once;
 
+use heronfs_proto::MIN_COPIES;
 use heronfs_proto::admin::PeerSummary;
 use heronfs_replica::get_upload_room_bytes;
 use heronfs_ring::NEAR_NEIGHBORS_PER_SIDE;
@@ -38,7 +40,14 @@ fn extrapolate_free_bytes(peer: &PeerSummary, neighbors: &[PeerSummary], target_
     let copy_count = usize::from(target_copies).min(sample.len() + 1);
     let receivers = sample.into_iter().chain(once(peer)).filter(|it| !it.is_retiring);
     let room_bytes = receivers.map(|it| get_upload_room_bytes(it.used_bytes, it.capacity_bytes));
-    (room_bytes.map(|bytes| bytes as f64).sum::<f64>() / ring_share / copy_count as f64) as u64
+    let mut room_bytes = Vec::from_iter(room_bytes);
+    room_bytes.sort_unstable_by_key(|&bytes| Reverse(bytes));
+    let sum_room = |skipped_count: u8| {
+        room_bytes.iter().skip(skipped_count.into()).map(|&bytes| bytes as f64).sum::<f64>()
+    };
+    // Each of the largest peers takes one of the copies that a write needs, and the others the rest.
+    let limits = (1..MIN_COPIES).map(|count| sum_room(count) / f64::from(MIN_COPIES - count));
+    (limits.fold(sum_room(0) / copy_count as f64, f64::min) / ring_share) as u64
 }
 
 #[cfg(test)]
@@ -70,6 +79,20 @@ mod tests {
     fn small_cluster_is_summed_exactly() {
         for (peer_count, expected_bytes) in [(3, 600), (6, 600), (40, 4000)] {
             let peers = build_ring(peer_count);
+            assert_eq!(extrapolate_free_bytes(&peers[0], &peers[1..], 6), expected_bytes);
+        }
+    }
+
+    #[test]
+    fn space_counts_only_as_far_as_three_peers_have_it() {
+        for (capacities, expected_bytes) in [
+            (&[100_000, 100_000, 0][..], 0),
+            (&[1000, 100_000, 100_000], 600),
+            (&[1000, 100_000, 1000, 1000, 1000], 1200),
+            (&[0, 0, 0, 1000, 1000, 1000], 300),
+        ] {
+            let mut peers = build_ring(capacities.len());
+            peers.iter_mut().zip(capacities).for_each(|(peer, &bytes)| peer.capacity_bytes = bytes);
             assert_eq!(extrapolate_free_bytes(&peers[0], &peers[1..], 6), expected_bytes);
         }
     }
