@@ -1,12 +1,14 @@
 """`heronfs put REMOTE -- COMMAND` stores an output only after exit code 0."""
 
 import json
+import os
 import signal
 import subprocess
+import sys
 
 import pytest
 
-from local_cluster import BINARY, TIMEOUT_S, wait_until
+from local_cluster import BINARY, TIMEOUT_S, pause_processes, wait_until
 
 # More than one chunk, so that holders have data when the command ends.
 WRITE_OUTPUT = "head -c 5M /dev/zero"
@@ -99,6 +101,49 @@ def test_signal_reaches_the_command_and_stores_nothing(cluster, prefix, tmp_path
         assert put.wait(TIMEOUT_S) == 128 + stop_signal
     assert (tmp_path / "stopped").exists()
     assert cluster.run("stat", f"/data/{prefix}", check=False).returncode == 3
+
+
+COUNT_INTERRUPTS = """
+import os, pathlib, signal, sys
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGINT])
+if sys.argv[1] == "own":
+    os.setpgid(0, 0)
+pathlib.Path("started").touch()
+signal.sigwait([signal.SIGINT])
+pathlib.Path("first").touch()
+if signal.sigtimedwait([signal.SIGINT], 2):
+    pathlib.Path("second").touch()
+"""
+
+
+@pytest.mark.parametrize("process_group", ["shared", "own"])
+def test_interrupt_from_a_terminal_reaches_the_command_once(
+    cluster, prefix, tmp_path, process_group
+):
+    command = [sys.executable, "-c", COUNT_INTERRUPTS, process_group]
+    argv = ["setsid", "--ctty", BINARY, "put", f"/data/{prefix}", "--", *command]
+    controller, terminal = os.openpty()
+    with (
+        open(controller, "wb", 0) as keyboard,
+        subprocess.Popen(argv, env=cluster.environment, cwd=tmp_path, stdin=terminal) as put,
+    ):
+        os.close(terminal)
+        wait_until((tmp_path / "started").exists, "the start of the command")
+        # Two pending signals would merge.
+        with pause_processes([put.pid]):
+            keyboard.write(b"\x03")
+            if process_group == "shared":
+                wait_until((tmp_path / "first").exists, "the terminal's signal")
+        assert put.wait(TIMEOUT_S) == 128 + signal.SIGINT
+    assert sorted(path.name for path in tmp_path.iterdir()) == ["first", "started"]
+
+
+@pytest.mark.parametrize("form", ["{} -- echo", "- {}"])
+def test_output_keeps_the_mode_of_the_file_that_it_replaces(cluster, prefix, tmp_path, form):
+    (tmp_path / "file").touch(0o600)
+    cluster.run("put", tmp_path / "file", f"/data/{prefix}")
+    cluster.run("put", *form.format(f"/data/{prefix}").split())
+    assert cluster.get_entry(f"/data/{prefix}")["mode"] == "0600"
 
 
 def test_failed_upload_ends_the_command(cluster, prefix):

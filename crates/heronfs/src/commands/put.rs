@@ -82,12 +82,13 @@ impl Arguments {
     }
 }
 
-/// Fails before the upload if the commit at `remote` would be refused for its current entry.
+/// Fails before the upload if the commit at `remote` would be refused for its current entry. Returns
+/// the attributes for an input that has none: it keeps the mode of the file that it replaces.
 async fn check_destination(
     client: &Client,
     remote: &RemotePath,
     condition: Condition,
-) -> Result<(), Error> {
+) -> Result<Attributes, Error> {
     let current = match client.stat(remote).await {
         Err(Error::Index(IndexError::NotFound(_))) => None,
         result => Some(result?),
@@ -98,8 +99,11 @@ async fn check_destination(
         Condition::Version(expected) if actual != Some(expected) => {
             IndexError::VersionMismatch { path, expected, actual }
         }
-        _ if current.is_some_and(|entry| entry.is_directory()) => IndexError::IsADirectory(path),
-        _ => return Ok(()),
+        _ if current.as_ref().is_some_and(Entry::is_directory) => IndexError::IsADirectory(path),
+        _ => {
+            let mode = current.filter(Entry::is_file).map(|file| file.mode);
+            return Ok(Attributes { mode, ..Attributes::default() });
+        }
     }))
 }
 
@@ -140,13 +144,14 @@ async fn put_file(
     let position = (&file).stream_position().unwrap_or(0);
     let remaining_bytes = metadata.as_ref().map(|file| file.len().saturating_sub(position));
     let expected_bytes = arguments.size.map(|size| size.0).or(remaining_bytes);
-    if arguments.get_condition() != Condition::Always {
-        check_destination(client, &remote, arguments.get_condition()).await?;
+    let mut attributes = Attributes::default();
+    if arguments.get_condition() != Condition::Always || name.is_none() {
+        attributes = check_destination(client, &remote, arguments.get_condition()).await?;
     }
     let progress = TransferProgress::start(client, expected_bytes);
     let upload = client.start_upload(&remote.volume, expected_bytes.unwrap_or(0));
     let content = upload.finish_with_file(file).await?;
-    let attributes = name.map(|_| content.file_attributes.clone()).unwrap_or_default();
+    let attributes = name.map_or(attributes, |_| content.file_attributes.clone());
     let entry = commit_content(arguments, client, &remote, content, attributes).await?;
     drop(progress);
     context.print_entry(&remote, &entry)
@@ -163,11 +168,11 @@ async fn put_output(
     let client = &context.connect().await?;
     // The command may run for hours, and may not be repeatable.
     client.check_writable(&remote.volume).await?;
-    check_destination(client, &remote, arguments.get_condition()).await?;
+    let attributes = check_destination(client, &remote, arguments.get_condition()).await?;
     let store = async |output| {
         let upload = client.start_upload(&remote.volume, arguments.size.map_or(0, |size| size.0));
         let content = upload.finish_with_file(output).await?;
-        commit_content(arguments, client, &remote, content, Attributes::default()).await
+        commit_content(arguments, client, &remote, content, attributes).await
     };
     context.print_entry(&remote, &store_command_output(&arguments.command, store).await?)
 }

@@ -8,7 +8,10 @@ use std::os::fd::OwnedFd;
 use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, getpgid, getpgrp, kill_process};
+use signal_hook::consts::SIGINT;
+use signal_hook::iterator::SignalsInfo;
+use signal_hook::iterator::exfiltrator::WithRawSiginfo;
 use tokio::process::{Child, Command};
 
 use crate::exit::{CommandFailure, SIGNAL_EXIT_CODE_BASE};
@@ -27,6 +30,8 @@ pub async fn store_command_output<T>(
     argv: &[OsString],
     store: impl AsyncFnOnce(File) -> anyhow::Result<T>,
 ) -> anyhow::Result<T> {
+    // Handlers run in the order of their installation, so this one has the origin first.
+    let mut interrupts = SignalsInfo::<WithRawSiginfo>::new([SIGINT])?;
     let mut signals = StopSignals::install()?;
     let (reader, writer) = io::pipe()?;
     // While `writer` is open, the child cannot end the input by closing its standard output.
@@ -50,9 +55,12 @@ pub async fn store_command_output<T>(
             Err(error) => (error, Signal::TERM),
         },
     };
+    // A terminal signals the whole process group. Many programs skip their cleanup at a second SIGINT.
+    let is_from_terminal = interrupts.pending().any(|info| info.si_code == libc::SI_KERNEL);
     // The ID is present until the child is reaped, so it cannot be that of another process.
     if let Some(process_id) = child.id().and_then(|id| Pid::from_raw(id.cast_signed()))
-        && kill_process(process_id, signal).is_ok()
+        && (is_from_terminal && getpgid(Some(process_id)) == Ok(getpgrp())
+            || kill_process(process_id, signal).is_ok())
     {
         tokio::select! {
             _ = child.wait() => {}
