@@ -93,6 +93,7 @@ pub async fn set_quota(arguments: QuotaArguments, context: &Context) -> anyhow::
 pub async fn list_volumes(context: &Context) -> anyhow::Result<()> {
     let client = context.connect().await?;
     let records: Vec<_> = client.list_volumes().try_collect().await?;
+    let revoked_names = client.list_revocations().await?;
     let mut results = futures::stream::iter(&records)
         .map(async |record| {
             let name = &record.name;
@@ -104,7 +105,8 @@ pub async fn list_volumes(context: &Context) -> anyhow::Result<()> {
     while let Some((name, (result, write_refusal))) = results.next().await {
         let label = escape_text(name.as_str());
         match result {
-            Ok(info) => {
+            Ok(mut info) => {
+                info.grants.retain(|user, _| !revoked_names.contains(user));
                 let mut record = describe_volume(name, &info);
                 let mut text = format!("{label:<20} {}", summarize_volume(&info));
                 if let Some(cause) = &write_refusal {

@@ -144,6 +144,8 @@ fn revoked_name_can_lose_its_grant_but_gets_no_new_one() {
         let arguments = ["volume", "grant", "data", "analyst", "--access", access];
         cluster.run(&arguments).expect_failure(2, "is revoked");
     }
+    let volumes = cluster.run(&["volume", "list", "--json"]).expect_json_lines();
+    assert_eq!(volumes[0]["grants"].get("analyst"), None);
     grant_access(&cluster, "analyst", "none");
 }
 
