@@ -102,3 +102,13 @@ def test_removal_that_a_commit_overlapped_is_refused_with_its_possible_starts(di
     assert list_names(directory) == ["output", "second"]
     directory.cluster.run(*undelete, "--at", earlier)
     assert list_names(directory) == ["first", "output", "second"]
+
+
+@pytest.mark.xfail(strict=True, reason="the index does not know which process removed an entry")
+def test_temporary_file_that_was_removed_just_before_a_tree_stays_removed(directory):
+    for name in "file", "temporary":
+        directory.write_remote(name, b"content")
+    for name in "temporary", "file":
+        (directory / name).unlink()
+    directory.cluster.run("undelete", "-r", directory.remote_path, check=False)
+    assert "temporary" not in list_names(directory)

@@ -106,6 +106,62 @@ def test_restore_reports_what_it_cannot_restore(directory):
     }
 
 
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_restore_reports_a_directory_whose_mode_has_changed(directory, is_removed):
+    for name in "opened", "same":
+        (directory / name).mkdir()
+        (directory / name).chmod(0o700)
+    time = get_time()
+    (directory / "opened").chmod(0o777)
+    (directory / "same").chmod(0o700)
+    if is_removed:
+        (directory / "opened").rmdir()
+    result = run_restore(directory, time)
+    (line,) = result.stderr.splitlines()
+    assert (result.returncode, b"/opened: its mode was set" in line) == (3, True)
+
+
+def test_restore_of_one_file_reports_a_later_mode(directory):
+    directory.write_remote("file", b"first")
+    time = get_time()
+    (directory / "file").chmod(0o666)
+    directory.write_remote("file", b"second")
+    assert directory.run("restore", "file", "--at", time, check=False).returncode == 3
+    assert directory.read_remote("file") == b"first"
+
+
+@pytest.mark.parametrize("command", ["undelete", "restore"])
+def test_private_file_does_not_return_into_a_more_open_directory(directory, command):
+    directory.write_remote("private/file", b"secret")
+    (directory / "private").chmod(0o700)
+    time = get_time()
+    directory.run("rm", "private", "-r")
+    directory.write_remote("private/later", b"later")
+    options = ["--at", time] if command == "restore" else []
+    directory.run(command, "private", "-r", *options)
+    assert directory.read_remote("private/file") == b"secret"
+    assert (directory / "private").stat().st_mode & 0o777 == 0o700
+
+
+def test_restore_opens_no_later_directory_and_reports_its_mode(directory):
+    directory.run("mkdir", "d")
+    time = get_time()
+    (directory / "d").rmdir()
+    (directory / "d").mkdir(0o700)
+    result = run_restore(directory, time)
+    assert (result.returncode, b"has mode 0700, not 0755" in result.stderr) == (7, True)
+    assert (directory / "d").stat().st_mode & 0o777 == 0o700
+
+
+@pytest.mark.xfail(strict=True, reason="a missing parent of the argument gets the default mode")
+def test_undelete_below_a_removed_private_directory_keeps_it_private(directory):
+    directory.write_remote("private/file", b"secret")
+    (directory / "private").chmod(0o700)
+    directory.run("rm", "private", "-r")
+    directory.run("undelete", "private/file")
+    assert (directory / "private").stat().st_mode & 0o777 == 0o700
+
+
 @pytest.mark.parametrize("is_raised", [False, True])
 def test_restore_removes_nothing_if_the_earlier_tree_is_not_retained(cluster, prefix, is_raised):
     cluster.run("volume", "create", prefix)
@@ -133,7 +189,8 @@ def test_restored_database_gets_no_later_write_ahead_log(directory, tmp_path):
         directory.run("rm", name)
     time = get_time()
     run_statement("drop table sample")
-    assert run_restore(directory, time).returncode == 0
+    result = run_restore(directory, time)
+    assert (result.returncode, b"2 later files removed" in result.stdout) == (0, True)
     assert list(read_tree(directory)) == ["db"]
     with closing(sqlite3.connect(directory / "db")) as connection:
         assert connection.execute("select count(*) from sample").fetchone() == (0,)
@@ -167,6 +224,12 @@ def test_commands_restore_a_tree_before_finalization(tmp_path):
         assert (result.returncode, b"cannot restore /data/run/other" in result.stderr) == (3, True)
         for name in "changed", "other":
             assert cluster.run("cat", f"/data/run/{name}").stdout == b"good"
+
+        # No file had this path at that time.
+        cluster.run("rm", "/data/run/other")
+        for command in "undelete", "restore":
+            result = cluster.run(command, "/data/run/other", "--at", time, check=False)
+            assert (result.returncode, b"got its path" in result.stderr) == (3, True)
 
 
 def test_restore_returns_a_marker_that_was_deleted_and_keeps_the_objects(s3, directory, prefix):

@@ -205,7 +205,11 @@ impl WritableState<'_> {
     ) -> Result<Entry> {
         let (lasting_fields, content_changed) =
             (node.entry.metadata.get_lasting_fields(), node.entry.content_changed());
+        let has_new_mode = attributes.mode.is_some_and(|mode| mode != node.entry.mode);
         let mut node = Node { entry: apply_attributes(node.entry, attributes)?, ..node };
+        if self.rules >= ReplayRules::LEVEL_3 && has_new_mode && node.entry.is_directory() {
+            node.entry.mode_changed = Some(self.header.wall_time);
+        }
         if self.rules >= ReplayRules::LEVEL_2 {
             node.entry.metadata.merge_fields(lasting_fields);
             if node.entry.is_file() && attributes.metadata.is_none() {

@@ -166,3 +166,21 @@ fn change_without_retention_counts_as_a_discard() {
         assert_eq!(group.get_volume_info().discarded_until, Some(group.now));
     }
 }
+
+#[test]
+fn change_of_the_mode_of_a_directory_is_dated_from_level_3() {
+    for level in [FeatureLevel::LEVEL_2, FeatureLevel::LEVEL_3] {
+        let mut group = Group::create_volume();
+        group.feature_level = level;
+        group.put_file("d/file", 1).unwrap();
+        group.advance_time(Duration::from_mins(1));
+        let expected = (level == FeatureLevel::LEVEL_3).then_some(group.now);
+        for mode in [Some(0o700), Some(0o700), None] {
+            let attributes = Attributes { mode, ..Attributes::default() };
+            let (path, condition) = (parse_path("d"), Condition::Always);
+            group.apply_mutation(Mutation::SetAttributes { path, condition, attributes }).unwrap();
+            assert_eq!(group.get_entry("d").unwrap().mode_changed, expected);
+            group.advance_time(Duration::from_mins(1));
+        }
+    }
+}

@@ -142,6 +142,9 @@ pub struct Entry {
     /// from then until `created` are not retained.
     #[serde(default, with = "Since::<3>")]
     pub superseded_since: Option<UnixTime>,
+    /// When the mode of this directory last changed.
+    #[serde(default, with = "Since::<3>")]
+    pub mode_changed: Option<UnixTime>,
 }
 
 impl Entry {
@@ -166,6 +169,7 @@ impl Entry {
             history: NodeHistory::Created,
             implicit_writer: None,
             superseded_since: None,
+            mode_changed: None,
         }
     }
 

@@ -69,6 +69,7 @@ async fn restore_time(
     let Arguments { remote, recursive, delete, dry_run, .. } = arguments;
     let tree = PastTree::load(client, remote, time).await?;
     let (mut gaps, time_text) = (tree.list_gaps(remote), format_exact_time(time));
+    let mut attribute_gaps = tree.list_attribute_gaps(remote);
     if tree.entries.is_empty() {
         let error = build_not_retained_error(remote, format!("nothing was there at {time_text}"));
         return Err(gaps.pop().unwrap_or(error));
@@ -76,10 +77,13 @@ async fn restore_time(
     if !recursive {
         let file = tree.entries.get(&remote.path).filter(|entry| !entry.is_directory());
         let file = file.ok_or_else(|| UsageError(format!("{remote} is a directory; use -r")))?;
+        tree.require_known_path(remote)?;
         if !dry_run {
             let copy = copy_version(client, file.version, remote, Condition::Always).await?;
-            return context.print_entry(remote, &copy);
+            context.print_entry(remote, &copy)?;
+            return attribute_gaps.pop().map_or(Ok(()), Err);
         }
+        gaps.clear();
     }
     let has_renames = client.has_feature_level(FeatureLevel::LEVEL_3).await?;
     if !has_renames {
@@ -96,15 +100,7 @@ async fn restore_time(
     }
     let policy = if *delete && is_complete { Policy::Mirror } else { Policy::Replace };
     let mut plan = Plan::new(remote, time, &tree.entries, &tree.current, policy);
-    for (path, file) in &tree.entries {
-        if file.metadata.recorded().attribute_change.is_some_and(|change| change.time > time) {
-            let cause = format!(
-                "its mode or modification time was set after {time_text}, and the earlier one is \
-                 unknown; only its content is restored"
-            );
-            plan.errors.push(build_not_retained_error(&remote.with_path(path.clone()), cause));
-        }
-    }
+    plan.errors.append(&mut attribute_gaps);
     plan.errors.append(&mut gaps);
     if !context.is_json {
         let verb = if *dry_run { "Would restore" } else { "Restoring" };

@@ -6,7 +6,7 @@ use anyhow::bail;
 use clap::Args;
 use futures::TryStreamExt;
 use heronfs_client::{Client, Error};
-use heronfs_proto::index::{Condition, RetiredEntry, RetirementCause, UnixTime};
+use heronfs_proto::index::{Condition, Entry, RetiredEntry, RetirementCause, UnixTime};
 use heronfs_proto::path::RemotePath;
 
 use crate::context::Context;
@@ -59,6 +59,9 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
         Some(at) => {
             let time = at.resolve_time(client, &remote.volume).await?;
             let tree = PastTree::load(client, remote, time).await?;
+            if !recursive && !tree.entries.get(&remote.path).is_some_and(Entry::is_directory) {
+                tree.require_known_path(remote)?;
+            }
             let gaps = tree.list_gaps(remote);
             Selection { entries: tree.entries, current: tree.current, time, gaps }
         }

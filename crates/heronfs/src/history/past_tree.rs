@@ -256,13 +256,41 @@ impl PastTree {
             let cause = format!("another file of its SQLite database is not retained as of {time}");
             build_not_retained_error(&root.with_path(path.clone()), cause)
         });
-        let uncertain = self.uncertain_paths.iter().map(|path| {
-            let cause = format!(
-                "the entry got its path or its metadata after {time}, and the earlier one is unknown"
-            );
-            build_not_retained_error(&root.with_path(path.clone()), cause)
-        });
+        let uncertain = (self.uncertain_paths.iter())
+            .filter_map(|path| self.require_known_path(&root.with_path(path.clone())).err());
         let discarded = self.discarded_until.map(|until| build_incomplete_error(root, until));
         dependent.chain(unretained).chain(uncertain).chain(discarded).collect()
+    }
+
+    /// Fails if the entry at `path` may have been elsewhere.
+    pub fn require_known_path(&self, path: &RemotePath) -> anyhow::Result<()> {
+        if !self.uncertain_paths.contains(&path.path) {
+            return Ok(());
+        }
+        let cause = format!(
+            "the entry got its path or its metadata after {}, and the earlier one is unknown",
+            format_exact_time(self.time)
+        );
+        Err(build_not_retained_error(path, cause))
+    }
+
+    /// Returns an error for each entry of the tree `root` whose attributes have changed since. Those
+    /// have no versions.
+    pub fn list_attribute_gaps(&self, root: &RemotePath) -> Vec<anyhow::Error> {
+        let time = format_exact_time(self.time);
+        let gaps = self.entries.iter().filter_map(|(path, entry)| {
+            let (changed, subject) = match entry.metadata.recorded().attribute_change {
+                Some(change) => (change.time, "mode or modification time"),
+                None => (entry.mode_changed?, "mode"),
+            };
+            (changed > self.time).then(|| {
+                let cause = format!(
+                    "its {subject} was set after {time}, and the earlier one is unknown; only its \
+                     content is restored"
+                );
+                build_not_retained_error(&root.with_path(path.clone()), cause)
+            })
+        });
+        gaps.collect()
     }
 }

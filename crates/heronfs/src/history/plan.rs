@@ -10,6 +10,8 @@ use super::journals::get_database_path;
 use super::{Tree, format_exact_time, iterate_ancestors, quote_path};
 use crate::exit::RestoreError;
 
+const NON_OWNER_PERMISSIONS: u32 = 0o077;
+
 /// What happens to a current entry that differs from the earlier tree.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Policy {
@@ -32,6 +34,8 @@ pub(super) struct Write {
 pub struct Plan {
     pub(super) root: RemotePath,
     pub(super) time: UnixTime,
+    /// Current directories that are more open than the earlier ones at their paths, with their next modes.
+    pub(super) restrictions: Tree,
     /// Current entries that prevent a write, or that must not exist beside one.
     pub(super) obstacles: Tree,
     pub(super) writes: BTreeMap<VolumePath, Write>,
@@ -69,6 +73,7 @@ impl Plan {
         let mut plan = Self {
             root: root.clone(),
             time,
+            restrictions: Tree::new(),
             obstacles: Tree::new(),
             writes: BTreeMap::new(),
             surplus: Tree::new(),
@@ -110,7 +115,27 @@ impl Plan {
             }
             plan.remove_databases_first(current);
         }
+        plan.compare_directory_modes(earlier, current, policy);
         plan
+    }
+
+    /// A directory that has taken the path of an earlier one must not expose its files. None gains a
+    /// permission, which could expose later files.
+    fn compare_directory_modes(&mut self, earlier: &Tree, current: &Tree, policy: Policy) {
+        let ancestors = self.writes.keys().flat_map(|path| iterate_ancestors(path).skip(1));
+        let filled_paths = BTreeSet::from_iter(ancestors);
+        for (path, entry) in earlier.iter().filter(|(_, it)| it.is_directory()) {
+            let Some(current) = current.get(path).filter(|it| it.is_directory()) else { continue };
+            let mode = current.mode & (entry.mode | !NON_OWNER_PERMISSIONS);
+            if mode != current.mode && (policy != Policy::Keep || filled_paths.contains(path)) {
+                self.restrictions.insert(path.clone(), Entry { mode, ..current.clone() });
+            }
+            if mode != entry.mode && policy != Policy::Keep {
+                let expected = entry.mode;
+                let cause = format!("the directory there has mode {mode:04o}, not {expected:04o}");
+                self.add_conflict(path, cause);
+            }
+        }
     }
 
     fn is_below_written_file(&self, path: &VolumePath) -> bool {

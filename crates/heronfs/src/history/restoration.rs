@@ -38,6 +38,7 @@ impl Plan {
         let removals = self.obstacles.iter().chain(&self.surplus);
         let mut changes =
             BTreeMap::from_iter(removals.map(|(path, entry)| (path, ("remove", entry))));
+        changes.extend(self.restrictions.iter().map(|(path, entry)| (path, ("chmod", entry))));
         for (path, Write { entry, replaced }) in &self.writes {
             let exists = replaced.is_some() || changes.contains_key(path);
             changes.insert(path, (if exists { "replace" } else { "create" }, entry));
@@ -65,6 +66,7 @@ impl Plan {
             .add_all(stream::repeat(ItemOutcome::Skipped).take(self.skipped_count).map(Ok))
             .await?;
         let run = Restoration { client, plan: &self, state: RefCell::default() };
+        run.restrict_directories(&mut summary).await?;
         run.remove_entries(&self.obstacles, &mut summary).await?;
         run.write_entries(&mut summary).await?;
         // A later entry can be the only current copy of a file that was moved and did not return.
@@ -72,6 +74,9 @@ impl Plan {
             run.remove_entries(&self.surplus, &mut summary).await?;
         }
         let removed_count = run.state.borrow().removed_count;
+        if removed_count > 0 && !context.is_json {
+            context.print_record(&(), format_args!("{removed_count} later files removed"))?;
+        }
         let time = format_exact_time(self.time);
         let fields =
             json!({"time": time, "removed_count": removed_count, "kept_count": self.kept_count});
@@ -125,6 +130,15 @@ impl Restoration<'_> {
             Err(error.context(format!("cannot restore {remote}")))
         });
         summary.add_all(results.buffer_unordered(MAX_CONCURRENT_REQUESTS)).await
+    }
+
+    async fn restrict_directories(&self, summary: &mut TransferSummary) -> anyhow::Result<()> {
+        let set_mode = async |path: &RemotePath, entry: &Entry| {
+            let attributes = Attributes { mode: Some(entry.mode), ..Attributes::default() };
+            self.client.set_attributes(path, Condition::Version(entry.version), attributes).await?;
+            Ok(ItemOutcome::Directory)
+        };
+        self.change_all(self.plan.restrictions.iter().collect(), summary, set_mode).await
     }
 
     /// Removes the deepest entries first, and a database before its journals.
