@@ -205,6 +205,22 @@ def test_undelete_puts_no_earlier_database_beside_a_later_journal(directory):
     assert read_tree(directory) == {"db-wal": b"later"}
 
 
+@pytest.mark.parametrize("command", ["undelete", "restore"])
+@pytest.mark.parametrize("has_time", [False, True])
+@pytest.mark.parametrize("is_later", [False, True])
+def test_database_alone_returns_beside_its_journal_but_not_a_later_one(
+    directory, command, has_time, is_later
+):
+    for name in "db", "db-wal":
+        directory.write_remote(name, b"first")
+    options = ["--at", get_time()] if has_time else []
+    directory.run("rm", "db")
+    if is_later:
+        directory.write_remote("db-wal", b"later")
+    result = directory.run(command, "db", *options, check=False)
+    assert (result.returncode, directory.has_remote("db")) == (7 if is_later else 0, not is_later)
+
+
 def test_commands_restore_a_tree_before_finalization(tmp_path):
     subprocess.run(["tar", "-xzf", LEVEL_2_ARCHIVE_PATH, "-C", tmp_path], check=True)
     with start_cluster_with_s3(tmp_path, PEER_COUNT) as (cluster, s3):

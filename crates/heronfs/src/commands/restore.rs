@@ -2,15 +2,16 @@
 
 use clap::Args;
 use futures::TryStreamExt;
-use heronfs_client::{Client, WriteOptions};
+use heronfs_client::{Client, Error, ErrorKind, WriteOptions};
 use heronfs_proto::FeatureLevel;
-use heronfs_proto::index::{Condition, UnixTime, VersionId};
+use heronfs_proto::index::{Condition, ListedVersion, UnixTime, VersionId};
 use heronfs_proto::path::RemotePath;
 
 use crate::context::Context;
 use crate::exit::UsageError;
 use crate::history::{
-    PastTree, Plan, Policy, TimeArgument, build_not_retained_error, copy_version, format_exact_time,
+    PastTree, Plan, Policy, TimeArgument, build_not_retained_error, copy_version,
+    format_exact_time, require_no_later_journal,
 };
 use crate::output::{escape_text, print_message};
 
@@ -41,23 +42,30 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
         let time = at.resolve_time(client, &remote.volume).await?;
         return restore_time(&arguments, time, client, context).await;
     }
-    let version = match arguments.version {
-        Some(version) => version,
-        None => find_last_retired_version(client, remote).await?,
-    };
+    let retained = find_retained_version(client, remote, arguments.version).await?;
+    let version = (arguments.version.or(retained.as_ref().map(|it| it.entry.version)))
+        .ok_or_else(|| build_not_retained_error(remote, "no retained version"))?;
+    if let Some(time) = retained.and_then(|it| it.retired) {
+        require_no_later_journal(client, remote, time).await?;
+    }
     let entry = client.copy(remote, Some(version), remote, WriteOptions::default()).await?;
     context.print_entry(remote, &entry)
 }
 
-/// The last one need not have the largest number, which a rename keeps.
-async fn find_last_retired_version(
+/// Returns `version` if it is retained at `remote`, by default the last one. That need not have the
+/// largest number, which a rename keeps.
+async fn find_retained_version(
     client: &Client,
     remote: &RemotePath,
-) -> anyhow::Result<VersionId> {
-    let versions: Vec<_> = client.list_versions(remote, false).try_collect().await?;
-    let retained = versions.into_iter().rev().filter(|version| version.retired.is_some());
-    let last = retained.max_by_key(|version| (version.retired_sequence, version.retired));
-    Ok(last.ok_or_else(|| build_not_retained_error(remote, "no retained version"))?.entry.version)
+    version: Option<VersionId>,
+) -> Result<Option<ListedVersion>, Error> {
+    let versions: Vec<_> = match client.list_versions(remote, false).try_collect().await {
+        Err(error) if error.kind() == ErrorKind::NotFound && version.is_some() => Vec::new(),
+        result => result?,
+    };
+    let retained = versions.into_iter().rev().filter(|it| it.retired.is_some());
+    let selected = retained.filter(|it| version.is_none_or(|version| it.entry.version == version));
+    Ok(selected.max_by_key(|it| (it.retired_sequence, it.retired)))
 }
 
 async fn restore_time(
@@ -78,6 +86,7 @@ async fn restore_time(
         let file = tree.entries.get(&remote.path).filter(|entry| !entry.is_directory());
         let file = file.ok_or_else(|| UsageError(format!("{remote} is a directory; use -r")))?;
         tree.require_known_path(remote)?;
+        require_no_later_journal(client, remote, time).await?;
         if !dry_run {
             let copy = copy_version(client, file.version, remote, Condition::Always).await?;
             context.print_entry(remote, &copy)?;

@@ -15,7 +15,7 @@ use crate::history::{
     AmbiguousRemoval, PastTree, Plan, Policy, TimeArgument, Tree, build_incomplete_error,
     build_not_retained_error, copy_version, find_entries, find_sequence_start, format_exact_time,
     get_time_before, is_within_pause, list_databases, merge_markers, quote_path,
-    select_last_removal, take_finished_journals, take_stale_journals,
+    require_no_later_journal, select_last_removal, take_finished_journals, take_stale_journals,
 };
 use crate::output::{escape_text, print_message};
 use crate::units::TimeSpan;
@@ -75,6 +75,7 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
         let Some(file) = file else {
             bail!(UsageError(format!("{remote} is a directory; use -r")))
         };
+        require_no_later_journal(client, remote, time).await?;
         if !dry_run {
             let copy = copy_version(client, file.version, remote, Condition::Absent).await?;
             return context.print_entry(remote, &copy);

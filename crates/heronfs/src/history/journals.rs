@@ -5,11 +5,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use heronfs_client::has_same_content;
-use heronfs_proto::index::{Entry, RetiredEntry, RetirementCause};
-use heronfs_proto::path::VolumePath;
+use heronfs_client::{Client, has_same_content};
+use heronfs_proto::index::{Entry, RetiredEntry, RetirementCause, UnixTime};
+use heronfs_proto::path::{RemotePath, VolumePath};
 
-use super::Tree;
+use super::{Tree, find_entries, quote_path};
+use crate::exit::RestoreError;
 
 /// SQLite appends these to the name of a database.
 const JOURNAL_SUFFIXES: [&str; 3] = ["-journal", WAL_SUFFIX, "-shm"];
@@ -19,6 +20,28 @@ const WAL_SUFFIX: &str = "-wal";
 pub(super) fn get_database_path(path: &VolumePath, entry: &Entry) -> Option<VolumePath> {
     let database = JOURNAL_SUFFIXES.iter().find_map(|suffix| path.as_str().strip_suffix(suffix))?;
     database.parse().ok().filter(|_| entry.is_file() && !database.ends_with('/'))
+}
+
+/// Precedes the restoration of only the file `database`, as of `time`. SQLite would apply a later
+/// journal to it.
+pub async fn require_no_later_journal(
+    client: &Client,
+    database: &RemotePath,
+    time: UnixTime,
+) -> anyhow::Result<()> {
+    let paths = JOURNAL_SUFFIXES.map(|suffix| format!("{}{suffix}", database.path.as_str()));
+    let paths = paths.iter().filter_map(|path| path.parse().ok());
+    let mut journals = find_entries(client, database, paths).await?.into_iter();
+    let Some((path, _)) = journals.find(|(_, it)| it.is_file() && it.size > 0 && it.created > time)
+    else {
+        return Ok(());
+    };
+    let cause = format!(
+        "the later SQLite journal {} would corrupt it; move that away, or restore the directory \
+         with -r",
+        quote_path(&database.with_path(path))
+    );
+    Err(RestoreError::Conflict(database.clone(), cause).into())
 }
 
 fn get_removed_database_path(journal: &RetiredEntry) -> Option<VolumePath> {

@@ -19,7 +19,9 @@ use heronfs_client::{Client, Error};
 use heronfs_proto::index::{Entry, IndexError, UnixTime};
 use heronfs_proto::path::{RemotePath, VolumePath};
 
-pub use self::journals::{list_databases, take_finished_journals, take_stale_journals};
+pub use self::journals::{
+    list_databases, require_no_later_journal, take_finished_journals, take_stale_journals,
+};
 pub use self::markers::merge_markers;
 pub use self::past_tree::PastTree;
 pub use self::plan::{Plan, Policy};
