@@ -92,7 +92,7 @@ impl WritableState<'_> {
         count: u64,
     ) -> Result<()> {
         let superseded_count = self.get(&keys::superseded_references(blob_id))?.unwrap_or(0);
-        self.update_stored_bytes(length, superseded_count, previous_count, count);
+        self.update_stored_bytes(length, superseded_count, previous_count, count)?;
         let discardable_count = self.get_discardable_references(blob_id)?;
         self.update_discardable_bytes(length, discardable_count, previous_count, count)
     }

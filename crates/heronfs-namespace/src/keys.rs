@@ -120,6 +120,11 @@ pub(crate) fn superseded_references(blob_id: BlobId) -> Key<u64> {
     from_tag(101).with_blob(blob_id)
 }
 
+/// The length of the blobs that only superseded versions use.
+pub(crate) fn superseded_total() -> Key<u64> {
+    from_tag(103)
+}
+
 pub(crate) fn renames() -> QueueKey<RenameRecord> {
     from_tag(102)
 }

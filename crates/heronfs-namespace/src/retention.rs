@@ -170,7 +170,8 @@ impl WritableState<'_> {
             self.delete_name_reservation(renewed, directory, &name)?;
         }
         while self.work_budget > 0 && self.expire_oldest_version(self.header.retention)? {}
-        while self.work_budget > 0 && self.expire_superseded_version()? {}
+        while self.work_budget > 0 && self.expire_superseded_version(self.get_forced_retention())? {
+        }
         while self.work_budget > 0 && self.expire_rename()? {
             self.spend_work(1);
         }

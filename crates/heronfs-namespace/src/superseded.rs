@@ -4,12 +4,16 @@
 //! open file replaces such a version, that is superseded: it has no history record, and the blobs
 //! that only superseded versions use are not in the volume's stored bytes. It stays readable by its
 //! number for the forced retention, so running reads finish as they would under a full quota.
+//! Those blobs have a limit of their own, the size of the quota, above which the oldest versions go.
+
+use std::time::Duration;
 
 use heronfs_proto::index::{Entry, OpenFileCommit, RetirementCause};
 
 use crate::error::{Result, StorageError};
 use crate::keys;
 use crate::records::{IndexTime, Node};
+use crate::retention::MAX_FORCED_EXPIRIES;
 use crate::state::{State, Table, WritableState};
 use crate::tree::Location;
 
@@ -36,15 +40,24 @@ impl WritableState<'_> {
         }
         self.add_superseded_references(&node.entry, 1)?;
         self.put_retired_node(node, self.build_retirement(location, RetirementCause::Replacement))?;
-        Ok(self.put(keys::superseded_item(clock, version), &(clock, version))?)
+        self.put(keys::superseded_item(clock, version), &(clock, version))?;
+        let limit_bytes = self.header.quota_bytes.unwrap_or(u64::MAX);
+        for _ in 0..MAX_FORCED_EXPIRIES {
+            if self.get(&keys::superseded_total())? <= Some(limit_bytes)
+                || !self.expire_superseded_version(Duration::ZERO)?
+            {
+                break;
+            }
+        }
+        Ok(())
     }
 
-    /// Destroys the oldest superseded version if it has expired, and returns whether it did.
-    pub fn expire_superseded_version(&mut self) -> Result<bool> {
+    /// Destroys the oldest superseded version if it has `min_age`, and returns whether it did.
+    pub fn expire_superseded_version(&mut self, min_age: Duration) -> Result<bool> {
         let item = self.get_first(keys::superseded_queue())?;
-        let Some((key, (_, version))) = item.filter(|(_, (superseded, _))| {
-            superseded.add_duration(self.get_forced_retention()) <= self.header.clock
-        }) else {
+        let Some((key, (_, version))) = item
+            .filter(|(_, (superseded, _))| superseded.add_duration(min_age) <= self.header.clock)
+        else {
             return Ok(false);
         };
         let entry = self.get_retired_entry(version)?.entry;
@@ -61,7 +74,7 @@ impl WritableState<'_> {
             let previous_count = self.get(&keys::superseded_references(blob.blob_id))?.unwrap_or(0);
             let count = previous_count.strict_add_signed(change);
             self.put_count(keys::superseded_references(blob.blob_id), count)?;
-            self.update_stored_bytes(length, reference_count, previous_count, count);
+            self.update_stored_bytes(length, reference_count, previous_count, count)?;
         }
         Ok(())
     }
@@ -74,12 +87,18 @@ impl WritableState<'_> {
         other_count: u64,
         previous_count: u64,
         count: u64,
-    ) {
-        let stored_bytes = &mut self.header.usage.stored_bytes;
-        match (previous_count == other_count, count == other_count) {
-            (false, true) => *stored_bytes -= length,
-            (true, false) => *stored_bytes += length,
-            _ => {}
+    ) -> Result<()> {
+        let change = match (previous_count == other_count, count == other_count) {
+            (false, true) => -length.cast_signed(),
+            (true, false) => length.cast_signed(),
+            _ => return Ok(()),
+        };
+        self.header.usage.stored_bytes = self.header.usage.stored_bytes.strict_add_signed(change);
+        // Otherwise the blob gains its first reference, or loses its last.
+        if other_count > 0 {
+            let total_bytes = self.get(&keys::superseded_total())?.unwrap_or(0);
+            self.put_count(keys::superseded_total(), total_bytes.strict_add_signed(-change))?;
         }
+        Ok(())
     }
 }

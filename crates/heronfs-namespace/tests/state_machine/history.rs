@@ -80,6 +80,19 @@ fn superseded_version_is_readable_for_the_forced_retention() {
 }
 
 #[test]
+fn superseded_versions_use_at_most_the_size_of_the_quota() {
+    let mut group = Group::create_volume();
+    group.apply_mutation(Mutation::SetQuota(Some(250))).unwrap();
+    for _ in 0..2 {
+        let entries = [(); 6].map(|()| commit_open_file(&mut group, 1, true).unwrap());
+        let is_live = |it: Entry| group.get_blob_status(it.blobs[0].blob_id) == BlobStatus::Live;
+        assert_eq!(entries.map(is_live), [false, false, false, true, true, true]);
+        assert_eq!(group.get_usage().stored_bytes, 100);
+        group.advance_time(MIN_FORCED_RETENTION);
+    }
+}
+
+#[test]
 fn explicit_version_and_that_of_another_open_file_are_retained() {
     let mut group = Group::create_volume();
     let explicit = commit_open_file(&mut group, 1, false).unwrap();

@@ -27,7 +27,8 @@ impl OpenFileId {
 ///
 /// A version that was committed as implicit is not retained if a commit with the same
 /// `open_file_id` replaces it. It leaves the listings of versions and the quota at once, and stays
-/// readable by its number for [`super::MIN_FORCED_RETENTION`].
+/// readable by its number for [`super::MIN_FORCED_RETENTION`], or until later such versions have
+/// the size of the quota.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OpenFileCommit {
     /// The open file.
