@@ -15,11 +15,19 @@ otherwise `unshare -r` would give any user everything.
 
 `tests/test_mount_modes.py` runs 130 calls as each of six callers on a mount and on a local directory, and compares the results.
 
+An independent check ran `cp -a`, `tar`, `rsync` and `shutil.copytree` on read-only trees as a user without capabilities, and git-annex through `add`, `unlock`, `get`,
+`drop` and `fsck`. All gave the local results. `tar` and `rsync` fail as user 0 without capabilities, because they then do not make a directory writable first.
+It found these:
+
+- The watchdog's exemption applied to every descendant of the daemon, so `job & exec heronfs mount` let the job read a 0600 file. The daemon now compares the process ID.
+- `heronfs mount .` in a covered working directory hid the first mount, and `flock DIR heronfs mount DIR` never returned.
+- `df` divided the sum of the free space by the copy count, although a write needs 3 peers that have space.
+
 **Limits.**
 
 - The index stores no owner, so another user's new file belongs to the user who mounted.
 - A refused lookup makes the kernel drop the cached name. If that is another process's working directory, its `getcwd` fails until the next
   lookup of it. Only the kernel's own check avoids that.
-- `..` sends no request, so it needs no search permission.
+- `.` and `..` send no request, so they need no search permission.
 
 With directory leases, the kernel could cache the attributes of directories, and `default_permissions` would cost nothing. Compare again then.

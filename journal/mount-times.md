@@ -19,3 +19,13 @@ write to the commit. The writer's mount reports the stored times once the kernel
 
 A directory's times had a similar gap: the index learns of a new file at its first commit. The mount now reports its own time for a
 directory in which it has created or removed a file, until the directory changes in the index.
+
+An independent check compared the times of 27 sequences of calls with a local disk's. They differ in two ways: `fchmod` between `fstat` and `close` also advances `mtime`, and the
+commit of a new file advances its directory's times, also after a `utime`. `git` found no change after a rebase, a stash and a `gc`, and `make` missed none of 160 edits
+and repeated no build, for each pair of writing and building mount.
+
+## A draft beside another client's version
+
+A reader gets an open replacement only if it was written after the other client's commit. The first version compared the index's time of that commit with the host's clock.
+With a clock 2 s behind, a mount hid its own write; 2 s ahead, it hid an acknowledged one. The mount now reads the index's clock once for each such version, with one logged
+request and one query. It keeps its own clock's answer if that lies within the duration of the two, so synchronized hosts lose no precision.

@@ -63,7 +63,9 @@ Measured once, with a development build, 3 local peers and empty files, on a mac
 | 50,000 | 35 s, 81 MiB | 32 s, 103 MiB | 2.7 s, 169 MiB |
 
 The first version restored a database whose write-ahead log was open for writing at that time, and left the current log beside it. The files of one database now stay together. The randomized test passed 60 seeds of 60 steps. It fails if the first command wins instead of the last.
-The cost of the record for each rename was not measured.
+The record's cost is below the noise of a saturated machine. The medians of 3,000 renames through a mount, in three alternating runs, were 10.0, 9.6 and 12.3 ms
+with it, and 11.9, 9.1 and 11.2 ms in a volume without retention. `--at` reads 9,000 records twice in 0.15 s. They expired within 5 s of a retention of 2 s.
+Like retained empty files, they are bounded by the retention and not by the quota.
 
 ## Directory markers
 
@@ -83,5 +85,27 @@ A mount commits an open file at each unlock, and whenever a child process closes
 | The request says "do not retain what I replace" | Any writer could erase any version for good. |
 | Mark the version; keep it for 1 hour, unlisted and uncharged | **Chosen.** One hour is what a full quota guarantees to every reader. The mark is a hash of the open file's ID, so a reader of the entry cannot use it. |
 
-The cost is disk space outside the quota: at most what the volume's mounts upload in one hour. A time between two superseded versions has no content,
+The cost is disk space outside the quota. At first only the hour bounded it: a job that rewrote 4 MiB under 40 locks stored 160 MiB in 3.6 s at a quota of 16 MiB,
+so one job could fill the cluster. The index now counts those blobs, and destroys the oldest superseded versions above the size of the quota. A reader of one then fails.
+A time between two superseded versions has no content,
 so the next version records the first of their times, and `restore --at` reports that file instead of taking it for a later one.
+
+## An independent check
+
+A model that wrote none of this tested it on clusters of 3 peers. Each of these had exit code 0:
+
+| history | result | now |
+|---|---|---|
+| `chmod 777` of a directory of 0700, then `restore -r --at` | The mode stayed, or returned with the removed directory. | The index dates the change (`Entry::mode_changed`), and the command exits with 3. |
+| A private directory is removed, and a job creates its path again | The private files returned into a directory of 0755. | The directory first loses those permissions. Setting the earlier mode whole could expose the later files. |
+| `restore FILE --at`, after a `chmod`, or after a rename without a record | The wrong mode, or a file that had another path then. | Exit code 3, as with `-r`. |
+| `restore DB` beside a later `DB-wal` | A database with a foreign journal. | Exit code 7. A journal that is older than the removal stays valid, as after `rm DB`. |
+| `restore -r` removes a later journal | The text said "0 files written". | It counts the removals. |
+| `put FILE -- COMMAND` or `put -` replaces a file of 0600 | 0644. | The mode stays. |
+| Ctrl-C for `put FILE -- COMMAND` | The command got SIGINT twice. | `put` reads the signal's `si_code`. A test for the foreground process group would lose the signal of `kill -INT`. |
+
+These held: swaps of files and directories, `sed -i`, `rsync`, links, appends, a command that is silent for longer than `--timeout`, a client of 0.2.0, and a
+`restore -r` beside a job that renames its new files. Beside a loop that renames a directory of the tree, it exits with 4 before any change.
+
+Two limits remain. Of concurrent removals with different roots, one that ends before the outer one starts counts as earlier: 3,500 of 4,200 files returned in 1 of 3 runs,
+with the notice. And the parents of the argument get the default mode, because only a listing of their whole trees would find their records.
