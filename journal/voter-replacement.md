@@ -87,4 +87,13 @@ The guess that jobs cost a warm request nothing was wrong. Three alternating run
 | Median write, ms | 2.08, 1.69, 1.63 | 1.97, 1.88, 2.01 |
 
 A profile showed a second pass over the group for each batch of queries, and a read of the group's record in each job. Both are gone. About a third of the
-difference was the decoding of the new stored encoding. A write still costs one more pass on the leader.
+difference was the decoding of the new stored encoding. Three more alternating runs then gave:
+
+| figure | 0.2.0 | now |
+|---|---|---|
+| CPU time of the index thread for one open, µs | 16.3, 15.6, 14.8 | 21.7, 16.1, 18.8 |
+| Median `stat`, µs | 488, 450, 542 | 476, 600, 599 |
+| Median write, ms | 1.39, 1.46, 1.47 | 1.77, 2.23, 1.89 |
+
+So warm requests are still slower, and the share of the jobs in that was not isolated. A write costs one more pass on the leader, a summary after
+each apply, and in the first 20 s of a leader, which these runs measure, a job that checks name reservations.
