@@ -17,7 +17,7 @@ otherwise `unshare -r` would give any user everything.
 
 An independent check ran `cp -a`, `tar`, `rsync` and `shutil.copytree` on read-only trees as a user without capabilities, and git-annex through `add`, `unlock`, `get`,
 `drop` and `fsck`. All gave the local results. `tar` and `rsync` fail as user 0 without capabilities, because they then do not make a directory writable first.
-It found these:
+Another user's refused lookups disturbed no open file, rename or SQLite transaction of the owner. The check found these:
 
 - The watchdog's exemption applied to every descendant of the daemon, so `job & exec heronfs mount` let the job read a 0600 file. The daemon now compares the process ID.
 - `heronfs mount .` in a covered working directory hid the first mount, and `flock DIR heronfs mount DIR` never returned.

@@ -112,3 +112,13 @@ def test_temporary_file_that_was_removed_just_before_a_tree_stays_removed(direct
         (directory / name).unlink()
     directory.cluster.run("undelete", "-r", directory.remote_path, check=False)
     assert "temporary" not in list_names(directory)
+
+
+@pytest.mark.xfail(strict=True, reason="what was missing before `heronfs rm -r` is not its tree")
+def test_removal_that_a_mount_began_and_a_command_completed_is_undone_whole(directory):
+    for name in "first", "second":
+        directory.write_remote(f"tree/{name}", b"content")
+    (directory / "tree/first").unlink()
+    directory.run("rm", "tree", "-r")
+    directory.run("undelete", "tree", "-r")
+    assert directory.has_remote("tree/first")
