@@ -108,6 +108,7 @@ These held: swaps of files and directories, `sed -i`, `rsync`, links, appends, a
 `restore -r` beside a job that renames its new files. Beside a loop that renames a directory of the tree, it exits with 4 before any change.
 After the fixes, 57 random histories of 45 steps through a mount (edits, appends, truncations, links, `cp -a`, `chmod`, implicit commits) had 255 restorations with `--delete`
 and 100 of `undelete -r`. On a second mount, every content, mode and file time was that of the snapshot, or the command had named the entry.
+With peers of 0.2.0 and no `chmod`, 73 histories had no wrong or surplus entry after exit code 0. Missing entries were not counted there, because one that is moved out has no record.
 
 Two limits remain. Of concurrent removals with different roots, one that ends before the outer one starts counts as earlier: 3,500 of 4,200 files returned in 1 of 3 runs,
 with the notice. And the parents of the argument get the default mode, because only a listing of their whole trees would find their records.
