@@ -43,6 +43,12 @@ fn enroll_directory(cluster: &TestCluster, name: &str, token: &str) -> Finished 
     run_command(command.env_remove("HERONFS_CREDENTIAL").env("HERONFS_TOKEN", token), &[])
 }
 
+/// Returns the name of the machine, with its serial.
+fn enroll_new_machine(cluster: &TestCluster, name: &str) -> String {
+    let record = enroll_directory(cluster, name, &create_token(cluster, "--uses=1")).expect_json();
+    record["name"].as_str().unwrap().to_owned()
+}
+
 fn load_machine(peer: &LocalPeer) -> Credential {
     Credential::load_machine(&peer.data_directory()).unwrap().unwrap()
 }
@@ -104,7 +110,8 @@ fn token_enrolls_as_many_machines_as_it_has_uses_and_a_repeat_spends_none() {
         String::from_utf8(run_line(&cluster, "credential token --uses 12").expect_success());
     let token = token.unwrap();
     let first = enroll_directory(&cluster, "ws-0", &token).expect_json();
-    assert_eq!((&first["name"], &first["is_new"]), (&json!("ws-0#1"), &json!(true)));
+    let first_name = first["name"].as_str().unwrap();
+    assert!(first_name.starts_with("ws-0#") && first["is_new"] == true, "{first}");
     assert_eq!(enroll_directory(&cluster, "ws-0", &token).expect_json()["is_new"], false);
     let shown = cluster.run(&["credential", "show", "--json", "ws-0/machine.pem"]).expect_json();
     assert_eq!(shown["name"], first["name"]);
@@ -112,7 +119,7 @@ fn token_enrolls_as_many_machines_as_it_has_uses_and_a_repeat_spends_none() {
     let from_file = ["enroll", "--token-file=token", "--data-dir=other", "--name"];
     cluster
         .run(&[&from_file[..], &["ws-0"]].concat())
-        .expect_failure(DENIED, "ws-0#1 has this name");
+        .expect_failure(DENIED, &format!("{first_name} has this name"));
     cluster.run(&[&from_file[..], &["other"]].concat()).expect_success();
     assert_eq!(run_line(&cluster, "credential tokens --json").expect_json()["remaining_uses"], 10);
 
@@ -130,7 +137,7 @@ fn token_enrolls_as_many_machines_as_it_has_uses_and_a_repeat_spends_none() {
 
     // This is the state after a lost reply, and the token has no use left.
     fs::remove_file(cluster.get_local_path("ws-0/machine.pem")).unwrap();
-    assert_eq!(enroll_directory(&cluster, "ws-0", &token).expect_json()["name"], "ws-0#1");
+    assert_eq!(enroll_directory(&cluster, "ws-0", &token).expect_json()["name"], first_name);
 
     cluster.kill_peers(&[0, 1, 2]);
     let enroll_offline = |directory| {
@@ -210,7 +217,10 @@ fn revoked_machine_is_excluded_alone_and_its_name_can_be_enrolled_again() {
     let [stolen, switched_off, uninformed] = [8, 7, 6].map(|index| &cluster.peers()[index]);
     let (credential, process_id) = (load_machine(stolen), cluster.peers()[5].get_process_id());
     cluster.kill_peers(&[6, 7]);
-    run_line(&cluster, "credential revoke peer-8#1").expect_failure(3, "not found");
+    let other_name = load_machine(switched_off).name().to_owned();
+    let mistyped_name = other_name.replace("peer-7", "peer-8");
+    run_line(&cluster, &format!("credential revoke {mistyped_name}"))
+        .expect_failure(3, "not found");
 
     let start = Instant::now();
     let record = run_line(&cluster, "credential revoke --json peer-8").expect_json();
@@ -231,9 +241,10 @@ fn revoked_machine_is_excluded_alone_and_its_name_can_be_enrolled_again() {
     cluster.kill_peers(&all_peers);
     cluster.restart_peers(&all_peers).unwrap();
     assert!(is_refused_everywhere(&cluster, &credential));
-    assert_eq!(run_line(&cluster, "credential revoked").expect_success(), b"peer-7#3\npeer-8#4\n");
+    let listed_names = run_line(&cluster, "credential revoked").expect_success();
+    assert_eq!(listed_names, format!("{other_name}\n{}\n", credential.name()).as_bytes());
     let error = cluster.enroll_peers(&[8], LONG_LIFETIME).unwrap_err();
-    assert!(error.to_string().contains("peer-8#4 is revoked"), "{error}");
+    assert!(error.to_string().contains(&format!("{} is revoked", credential.name())), "{error}");
     fs::remove_dir_all(stolen.data_directory()).unwrap();
     cluster.enroll_peers(&[8], LONG_LIFETIME).unwrap();
     stolen.start().unwrap();
@@ -245,12 +256,46 @@ fn revoked_machine_is_excluded_alone_and_its_name_can_be_enrolled_again() {
 fn machine_with_the_name_of_a_user_does_not_shield_that_user() {
     let cluster = TestCluster::start(3);
     create_user(&cluster, "analyst", "read");
-    enroll_directory(&cluster, "analyst", &create_token(&cluster, "--uses=1")).expect_success();
+    let name = enroll_new_machine(&cluster, "analyst");
     run_line(&cluster, "credential revoke analyst")
-        .expect_failure(USAGE, "revoke analyst#1, or pass --files");
+        .expect_failure(USAGE, &format!("revoke {name}, or pass --files"));
     run_line(&cluster, "credential revoke analyst --files").expect_success();
     run_as(&cluster, "analyst", &["ls", "/data"]).expect_failure(DENIED, "revoked");
     assert!(run_line(&cluster, "credential machines --json").expect_json()["revoked"].is_null());
+}
+
+#[test]
+fn forced_revocation_refuses_the_serial_of_another_machine() {
+    let cluster = TestCluster::start(3);
+    let other_name = enroll_new_machine(&cluster, "other");
+    let mistyped_name = other_name.replace("other", "stolen");
+    run_line(&cluster, &format!("credential revoke {mistyped_name} --force"))
+        .expect_failure(USAGE, &format!("belongs to machine {other_name}"));
+    assert!(run_line(&cluster, "credential revoked").expect_success().is_empty());
+    run_line(&cluster, &format!("credential revoke {other_name} --force")).expect_success();
+}
+
+#[test]
+fn revocation_by_another_spelling_of_a_machine_does_not_report_success() {
+    let cluster = TestCluster::start(3);
+    let [long_name, short_name] =
+        ["ws1.example.org", "ws2"].map(|name| enroll_new_machine(&cluster, name));
+    let records = run_line(&cluster, "credential machines --json").expect_json_lines();
+    for (spelling, machine_name) in [
+        ("ws1", &*long_name),
+        ("WS1.example.org", &long_name),
+        ("ws2.example.org", &short_name),
+        (records[1]["peer_id"].as_str().unwrap(), records[1]["name"].as_str().unwrap()),
+    ] {
+        run_line(&cluster, &format!("credential revoke {spelling}"))
+            .expect_failure(USAGE, &format!("revoke {machine_name}, or pass --files"));
+    }
+    assert!(run_line(&cluster, "credential revoked").expect_success().is_empty());
+    create_user(&cluster, "ws1", "read");
+    for arguments in ["ws1", "WS2 --files", "ws3"] {
+        let output = run_line(&cluster, &format!("credential revoke {arguments}")).expect_success();
+        assert!(output.ends_with(b"and no machine.\n"));
+    }
 }
 
 #[test]

@@ -9,6 +9,7 @@ use futures::TryStreamExt;
 use futures::future::join_all;
 use heronfs_client::{Client, Error, ErrorKind};
 use heronfs_net::{ADMIN_NAME, CredentialError, FLEET_NAME};
+use heronfs_proto::enrollment::{MachineProfile, MachineRecord};
 use heronfs_proto::index::IndexError;
 use heronfs_proto::{FeatureLevel, MachineName, RingKey, Role};
 use serde_json::json;
@@ -42,11 +43,13 @@ pub async fn revoke_name(arguments: Arguments, context: &Context) -> anyhow::Res
     let (client, Arguments { name, files, force }) = (context.connect().await?, arguments);
     let has_serial = MachineName::parse(&name).is_some();
     let machine_name = if has_serial && force {
+        check_serial(&client, &name).await?;
         Some(name.clone())
     } else if has_serial {
         let record = (client.find_machine(&name).await)
             .context("cannot check the serial number; --force revokes without that")?;
-        record.ok_or_else(|| Error::from(IndexError::NotFound(format!("machine {name}"))))?;
+        (record.ok_or_else(|| Error::from(IndexError::NotFound(format!("machine {name}")))))
+            .context("--force revokes a machine whose record the root index has lost")?;
         Some(name.clone())
     } else if files {
         revoke_files(&client, &name, force).await.map(|()| None)?
@@ -58,7 +61,7 @@ pub async fn revoke_name(arguments: Arguments, context: &Context) -> anyhow::Res
     }
     let text = match &machine_name {
         Some(machine_name) => format!("Revoked machine {machine_name}."),
-        None => format!("Revoked {name}."),
+        None => format!("Revoked the credential files named {name}, and no machine."),
     };
     Ok(context.print_record(&json!({"name": machine_name.unwrap_or(name)}), text)?)
 }
@@ -71,7 +74,10 @@ async fn select_machine_or_revoke_files(
 ) -> anyhow::Result<Option<String>> {
     let lookup_client = client.with_timeout(LOOKUP_TIMEOUT.min(client.timeout()));
     let record = match lookup_client.find_machine(name).await {
-        Ok(None) => return revoke_files(client, name, is_forced).await.map(|()| None),
+        Ok(None) => {
+            check_similar_machines(client, name).await?;
+            return revoke_files(client, name, is_forced).await.map(|()| None);
+        }
         Ok(record) => record,
         Err(error) if error.kind() == ErrorKind::PermissionDenied => return Err(error.into()),
         // Peers refuse the files also while the root group is unavailable.
@@ -89,13 +95,72 @@ async fn select_machine_or_revoke_files(
         return Ok(None);
     };
     // A machine chooses its own name, which must not shield a user from a revocation.
-    if [ADMIN_NAME, FLEET_NAME].contains(&name) || client.has_any_grant(name).await {
+    if is_known_credential(client, name).await {
         return Err(UsageError(format!(
             "{name:?} names both a machine and a credential; revoke {machine_name}, or pass --files"
         ))
         .into());
     }
     Ok(Some(machine_name))
+}
+
+/// Credential files are created offline, so the cluster does not know the name of each.
+async fn is_known_credential(client: &Client, name: &str) -> bool {
+    [ADMIN_NAME, FLEET_NAME].contains(&name) || client.has_any_grant(name).await
+}
+
+/// Returns the machines that are not revoked, or `None` if the root group does not list them promptly.
+async fn list_enrolled_machines(client: &Client) -> Option<Vec<MachineRecord>> {
+    let machines = client.with_timeout(LOOKUP_TIMEOUT.min(client.timeout())).list_machines();
+    machines.try_filter(|record| ready(record.revoked.is_none())).try_collect().await.ok()
+}
+
+/// Only the serial is revoked, so a mistyped one would exclude another machine permanently.
+async fn check_serial(client: &Client, text: &str) -> Result<(), UsageError> {
+    let (Some(name), Some(machines)) =
+        (MachineName::parse(text), list_enrolled_machines(client).await)
+    else {
+        return Ok(());
+    };
+    let mut names = machines.iter().map(|record| record.claims.get_name());
+    match names.find(|other| other.serial == name.serial && *other != name) {
+        Some(other) => Err(UsageError(format!(
+            "the serial number of {text} belongs to machine {other}; see `heronfs credential machines`"
+        ))),
+        None => Ok(()),
+    }
+}
+
+/// Fails if `name`, which no record has, is the host name or the peer ID of a machine, or the name
+/// of a live machine whose record is lost. A revocation of files would leave that machine valid.
+async fn check_similar_machines(client: &Client, name: &str) -> Result<(), UsageError> {
+    let Some(machines) = list_enrolled_machines(client).await else { return Ok(()) };
+    let is_similar = |label: &str| {
+        let has_prefix = |text: &str, prefix| {
+            text.split_once('.').is_some_and(|(first, _)| first.eq_ignore_ascii_case(prefix))
+        };
+        label.eq_ignore_ascii_case(name) || has_prefix(label, name) || has_prefix(name, label)
+    };
+    let has_similar_label = |record: &&MachineRecord| {
+        let MachineProfile { name, host, .. } = &record.claims.profile;
+        [name, host, &record.peer_id.to_string()].into_iter().any(|label| is_similar(label))
+    };
+    let record = machines.iter().find(has_similar_label);
+    let mut machine_name = record.map(|record| record.claims.get_name().to_string());
+    if machine_name.is_none()
+        && let Ok(crawl) = client.crawl_ring().await
+    {
+        let mut names = crawl.peers.into_iter().map(|status| status.credential_name);
+        machine_name =
+            names.find(|it| MachineName::parse(it).is_some_and(|it| is_similar(it.name)));
+    }
+    match machine_name {
+        Some(machine_name) if !is_known_credential(client, name).await => Err(UsageError(format!(
+            "the root index has no machine named {name:?}; revoke {machine_name}, or pass --files \
+             for the credential files with that name"
+        ))),
+        _ => Ok(()),
+    }
 }
 
 async fn revoke_files(client: &Client, name: &str, is_forced: bool) -> anyhow::Result<()> {
