@@ -89,3 +89,41 @@ impl ServerCertVerifier for IssuerVerifier {
 
     implement_signature_verification!();
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use heronfs_proto::Role;
+    use heronfs_proto::enrollment::{MachineClaims, MachineProfile};
+    use rcgen::{KeyPair, PKCS_ED25519, PublicKeyData};
+
+    use super::*;
+    use crate::create_cluster;
+
+    /// The CA certificate is public, so any host can present it after its own chain.
+    #[test]
+    fn only_a_fleet_peer_under_the_presented_authority_is_an_issuer() {
+        let [cluster, foreign] = [(); 2].map(|()| create_cluster(Default::default()).unwrap());
+        let (fingerprint, revocations) = (cluster.admin.get_fingerprint(), Arc::default());
+        let verifier = IssuerVerifier { fingerprint, revocations };
+        let is_accepted = |chain: &[CertificateDer<'static>]| {
+            let authority_certificate = cluster.admin.parts().authority_certificate.clone();
+            let others = [&chain[1..], &[authority_certificate]].concat();
+            let name = ServerName::try_from("peer.heronfs.internal").unwrap();
+            verifier.verify_server_cert(&chain[0], &others, &name, &[], UnixTime::now()).is_ok()
+        };
+        let issuer = cluster.peer.derive_ephemeral_peer().unwrap();
+        assert!(is_accepted(&issuer.parts().chain));
+
+        let profile = MachineProfile { name: "ws".to_owned(), ..MachineProfile::default() };
+        let claims = MachineClaims { serial: 1, profile, terms: Default::default() };
+        let public_key = KeyPair::generate_for(&PKCS_ED25519).unwrap().subject_public_key_info();
+        let lifetime = Duration::from_secs(3600);
+        assert!(!is_accepted(&issuer.certify_machine(&public_key, &claims, lifetime).unwrap()));
+        let user = cluster.admin.issue(Role::User, "user").unwrap();
+        for credential in [&cluster.admin, &user, &foreign.peer.derive_ephemeral_peer().unwrap()] {
+            assert!(!is_accepted(&credential.parts().chain), "{credential:?}");
+        }
+    }
+}

@@ -99,6 +99,17 @@ async fn grant_removal_is_acknowledged_only_once_it_is_stored() {
     assert_eq!(ExchangingPeer::start(&cluster, &directory).network.list_revocations(), list);
 }
 
+/// A known issue: every connection receives the whole list, so its size is limited.
+#[tokio::test]
+#[should_panic(expected = "revoked credentials is reached")]
+async fn any_number_of_credential_files_can_be_revoked() {
+    let (cluster, directory) = (Cluster::new(), tempfile::tempdir().unwrap());
+    let peer = ExchangingPeer::start(&cluster, directory.path());
+    let list = Revocations::from_names((0..5000).map(|index| format!("user-{index}")));
+    let response = request_revocation(Network::new(&cluster.admin).unwrap(), &peer, list).await;
+    assert!(matches!(response, Response::Revocations(_)), "{response:?}");
+}
+
 #[tokio::test]
 async fn users_invalid_names_and_too_many_names_revoke_nothing() {
     let cluster = Cluster::new();
