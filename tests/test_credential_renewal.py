@@ -86,3 +86,14 @@ def test_enrolled_cluster_starts_after_six_months_switched_off(tmp_path):
         totals = json.loads(cluster.run("peers", "--json").stdout.splitlines()[-1])
         assert totals["peers_by_issuer"] == {"peer": 7}
         wait_until(lambda: get_expiry(cluster) > time.strftime("%F"), "the stored renewal")
+
+
+@pytest.mark.xfail(strict=True, reason="the directory of a private cache is named after the key")
+def test_mount_keeps_its_private_cache_across_a_new_credential_file(cluster, prefix, tmp_path):
+    credential = tmp_path / "user.pem"
+    options = ["--credential", credential, "--cache-size", "64MiB", "--cache-dir", tmp_path]
+    for _ in range(2):
+        install_credential(cluster, credential, "user", prefix)
+        with cluster.start_mount(tmp_path / "mount", *options):
+            pass
+    assert len(list(tmp_path.glob("heronfs-cache-*"))) == 1
