@@ -9,7 +9,7 @@ use heronfs_proto::enrollment::{
 use heronfs_proto::index::IndexError;
 use heronfs_proto::{Identity, MAX_MACHINE_COUNT, MachineName, MachineSet, PeerId, Role};
 
-use crate::error::{Result, check_argument, check_limit};
+use crate::error::{Result, StorageError, check_argument, check_limit};
 use crate::keys::{self, Key};
 use crate::listing::collect_page;
 use crate::state::{State, Table, WritableState};
@@ -17,7 +17,7 @@ use crate::validation::validate_credential_name;
 
 /// A shorter certificate could expire before its first renewal.
 const MIN_CERTIFICATE_LIFETIME: Duration = Duration::from_secs(5);
-/// A `min_serial` further ahead is from a mistyped revocation, and must not exhaust the serials.
+/// A `min_serial` further ahead is from another range of serials, or from a mistyped revocation.
 const MAX_SERIAL_GAP: u32 = 1 << 14;
 
 /// The first byte after the tag of [`keys::enrollment`] gives the type of a record.
@@ -235,19 +235,37 @@ impl WritableState<'_> {
         Ok(record)
     }
 
-    /// Returns the next serial that is not revoked.
+    /// Continues the serials at a random one. A new generation may lack the last enrollments, and a
+    /// machine that got the serial of one of those would be revoked together with it.
+    pub fn randomize_next_serial(&mut self, nonce: u64) -> Result<(), StorageError> {
+        let serial = (nonce % u64::from(MAX_MACHINE_COUNT)) as u32;
+        self.put(build_last_serial_key(), &serial)
+    }
+
+    /// Deletes every token, because a forced recovery can lose its uses or its cancellation.
+    pub fn cancel_all_tokens(&mut self) -> Result<(), StorageError> {
+        while let Some((key, _)) = self.get_first(build_token_prefix())? {
+            self.delete(key)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the next serial that has no record and is not revoked. The last one is followed by 0.
     fn select_serial(&self, min_serial: u32) -> Result<u32> {
         let mut serial = self.get(&build_last_serial_key())?.unwrap_or(0) + 1;
         if (serial..serial + MAX_SERIAL_GAP).contains(&min_serial) {
             serial = min_serial;
         }
-        while let (index, bit) = MachineSet::locate_bit(serial)
-            && self.get_revoked_word(index)? & bit != 0
-        {
-            serial += 1;
+        for candidate in (serial..MAX_MACHINE_COUNT).chain(0..serial.min(MAX_MACHINE_COUNT)) {
+            let (index, bit) = MachineSet::locate_bit(candidate);
+            if self.get_revoked_word(index)? & bit == 0
+                && self.get(&build_machine_key(candidate))?.is_none()
+            {
+                return Ok(candidate);
+            }
         }
-        check_limit("the serial number", serial.into(), u64::from(MAX_MACHINE_COUNT) - 1)?;
-        Ok(serial)
+        let cause = format!("all {MAX_MACHINE_COUNT} serial numbers of machines are used");
+        Err(IndexError::InvalidRequest(cause).into())
     }
 
     fn get_revoked_word(&self, index: u32) -> Result<u64> {

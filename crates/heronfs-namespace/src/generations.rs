@@ -3,6 +3,7 @@
 //! Voters that were restored from disk images cannot tell that from a restart, and both start a new
 //! generation. So the first command of each generation skips blob, version, node and sequence numbers
 //! in proportion to the time since the previous one began, which exceeds what any log can have issued.
+//! The serials of machines have too few bits for that, so they continue at a random one.
 
 use std::time::Duration;
 
@@ -11,12 +12,12 @@ use heronfs_proto::consensus::Generation;
 use heronfs_proto::index::UnixTime;
 use serde::{Deserialize, Serialize};
 
-use crate::Proposer;
 use crate::epochs::EpochBlobs;
 use crate::error::StorageError;
 use crate::keys;
 use crate::records::Header;
 use crate::state::{State, Table, WritableState};
+use crate::{Genesis, Proposer};
 
 /// A random skip is at least this long, more than a lost part of the log can have used.
 const MIN_RANDOM_SKIP: u64 = 1 << 36;
@@ -96,6 +97,9 @@ impl WritableState<'_> {
         if let Ok(volume) = self.get_volume() {
             let end = BlobId { volume_id: volume.volume_id, epoch, sequence: blob_count };
             self.put(keys::skipped_blobs_before(end), &(epoch, current.blob_count))?;
+        }
+        if self.header.genesis == Genesis::Root {
+            self.randomize_next_serial(nonce)?;
         }
         Ok(())
     }

@@ -67,7 +67,7 @@ impl WritableState<'_> {
             Operation::StartEpoch { epoch, superseded_epochs } => {
                 let superseded = superseded_epochs.iter().map(|it| (*it, EpochBlobs::Superseded));
                 self.header.epoch_blobs.extend(superseded);
-                self.start_epoch(*epoch);
+                self.start_epoch(*epoch)?;
                 Ok(Ok(Reply::Done))
             }
         }
@@ -154,10 +154,10 @@ impl WritableState<'_> {
 
     /// The state may lack acknowledged commands, so no number that they used may be used again. The
     /// gap depends on `epoch`, so that two recoveries from one old state do not collide either.
-    fn start_epoch(&mut self, epoch: u64) {
+    fn start_epoch(&mut self, epoch: u64) -> Result<(), StorageError> {
         let header = &mut self.header;
         if header.epoch == epoch {
-            return;
+            return Ok(());
         }
         let gap = draw_skip(epoch);
         header.epoch = epoch;
@@ -165,5 +165,6 @@ impl WritableState<'_> {
         header.last_id += gap;
         header.sequence += gap;
         header.min_sequence = header.sequence;
+        self.cancel_all_tokens()
     }
 }

@@ -52,7 +52,7 @@ impl Client {
         })
     }
 
-    /// Lists every machine that has enrolled, in that order.
+    /// Lists every machine that has enrolled, by serial number.
     pub fn list_machines(&self) -> impl Stream<Item = Result<MachineRecord>> + Send + use<> {
         let client = self.clone();
         flatten_pages(move |start_after| {

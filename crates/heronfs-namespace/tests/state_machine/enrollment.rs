@@ -1,13 +1,15 @@
 //! Tokens and enrolled machines.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use heronfs_namespace::Genesis;
 use heronfs_proto::enrollment::*;
 use heronfs_proto::index::*;
-use heronfs_proto::{FeatureLevel, MAX_MACHINE_COUNT, MachineSet, PeerId, Role};
+use heronfs_proto::{FeatureLevel, MAX_MACHINE_COUNT, MachineName, MachineSet, PeerId, Role};
 
 use crate::fixture::*;
+use crate::generations::start_generation;
 
 const TOKEN: TokenId = TokenId(1);
 const VALIDITY: Duration = Duration::from_secs(3600);
@@ -105,6 +107,49 @@ fn revocation_frees_the_name_but_neither_the_key_nor_the_serial() {
     apply_change(group, EnrollmentMutation::RevokeMachine { serial: 73 }).unwrap();
     apply_change(group, build_enrollment(5, "d", MAX_MACHINE_COUNT)).unwrap();
     assert_eq!(enroll_machine(group, 6, "e").unwrap(), "e#74");
+}
+
+/// Enrolls a machine for each of `keys`, and returns their serials.
+fn enroll_machines(group: &mut Group, keys: std::ops::Range<u128>) -> Vec<u32> {
+    let names = keys.map(|key| enroll_machine(group, key, &format!("ws{key}")).unwrap());
+    names.map(|name| MachineName::parse(&name).unwrap().serial).collect()
+}
+
+#[test]
+fn states_that_continue_one_disk_image_issue_distinct_serials() {
+    for image_machine_count in [0, 3] {
+        let mut serials = Vec::new();
+        for (generation, member_id) in [(1, 1), (2, 0x5eed_1234_5678), (2, 0xfeed_8765_4321)] {
+            let group = &mut create_root(99);
+            start_generation(group, 1, 1);
+            enroll_machines(group, 0..image_machine_count);
+            start_generation(group, generation, member_id);
+            serials.extend(enroll_machines(group, 10..20));
+        }
+        assert_eq!(BTreeSet::from_iter(&serials).len(), 30, "{serials:?}");
+    }
+}
+
+#[test]
+fn serials_wrap_around_and_skip_those_in_use() {
+    let group = &mut create_root(99);
+    assert_eq!(enroll_machines(group, 0..2), [1, 2]);
+    let last_serial = MAX_MACHINE_COUNT - 1;
+    // The nonce of a generation is its proposer's ID XOR the time.
+    start_generation(group, 1, u64::from(last_serial - 1) ^ group.now.0 as u64);
+    assert_eq!(enroll_machines(group, 2..5), [last_serial, 0, 3]);
+}
+
+#[test]
+fn forced_recovery_cancels_the_tokens_and_keeps_the_machines() {
+    let group = &mut create_root(9);
+    let name = enroll_machine(group, 1, "a").unwrap();
+    group.start_epoch(7, &[0]);
+    assert!(enroll_machine(group, 2, "b").unwrap_err().contains("cancelled"));
+    assert_eq!(enroll_machine(group, 1, "a").unwrap(), name);
+    apply_change(group, build_token(TOKEN, 1)).unwrap();
+    group.start_epoch(7, &[0]);
+    enroll_machine(group, 2, "b").expect("a repeated command cancels nothing");
 }
 
 #[test]

@@ -10,7 +10,7 @@ use crate::fixture::*;
 
 const HOUR: Duration = Duration::from_secs(3600);
 
-fn start_generation(group: &Group, generation: u64, member_id: u64) {
+pub fn start_generation(group: &Group, generation: u64, member_id: u64) {
     let proposer = Proposer { generation: Generation(generation), member_id: MemberId(member_id) };
     let command = group.build_command(ReplayRules::LEVEL_3, Operation::Maintain);
     group.apply_command(&command.with_proposer(Some(proposer))).unwrap();

@@ -16,7 +16,7 @@ const SERIAL_SEPARATOR: char = '#';
 pub struct MachineName<'a> {
     /// The name given at enrollment. It is free again once the machine is revoked.
     pub name: &'a str,
-    /// The root group numbers machines consecutively, and uses no number twice.
+    /// The root group numbers machines consecutively, from a random start in each of its generations.
     pub serial: u32,
 }
 

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::os::unix::fs::{MetadataExt, chown};
+use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use heronfs_bench::{RunOptions, record_history, record_history_during};
@@ -15,8 +16,8 @@ use tokio::runtime::Runtime;
 
 use crate::access_control::{DENIED, REVOCATION_BOUND, create_credential, create_user, run_as};
 use crate::fixture::{
-    CHUNK_BYTES, Finished, PROGRAM, TestCluster, check_continuously, generate_content, run_command,
-    wait_until,
+    CHUNK_BYTES, Finished, KillOnDrop, PROGRAM, TestCluster, check_continuously, generate_content,
+    run_command, wait_until,
 };
 
 const USAGE: i32 = 2;
@@ -296,6 +297,46 @@ fn revocation_by_another_spelling_of_a_machine_does_not_report_success() {
         let output = run_line(&cluster, &format!("credential revoke {arguments}")).expect_success();
         assert!(output.ends_with(b"and no machine.\n"));
     }
+}
+
+#[test]
+fn machine_whose_record_is_lost_shares_no_serial_and_can_be_revoked() {
+    let cluster = TestCluster::start(3);
+    let voters = [0, 1, 2];
+    let copy_voters = |cluster: &TestCluster, is_restore: bool| {
+        cluster.kill_peers(&voters);
+        for index in voters {
+            let mut paths = [
+                cluster.peers()[index].data_directory(),
+                cluster.get_local_path(index.to_string()),
+            ];
+            if is_restore {
+                fs::remove_dir_all(&paths[0]).unwrap();
+                paths.reverse();
+            }
+            run_command(Command::new("cp").arg("-a").args(paths), &[]).expect_success();
+        }
+        cluster.restart_peers(&voters).unwrap();
+        cluster.put("/data/file", b"content");
+    };
+    copy_voters(&cluster, false);
+    let lost_name = enroll_new_machine(&cluster, "lost");
+    copy_voters(&cluster, true);
+    assert!(run_line(&cluster, "credential machines").expect_success().is_empty());
+    enroll_new_machine(&cluster, "new");
+    let load_credential =
+        |name| Credential::load_machine(&cluster.get_local_path(name)).unwrap().unwrap();
+    let [lost, new] = ["lost", "new"].map(load_credential);
+    assert_ne!(lost.machine_claims().unwrap().serial, new.machine_claims().unwrap().serial);
+
+    let mut command = cluster.build_command(&["peer", "--data-dir=lost", "--listen=127.0.0.1:0"]);
+    let _peer =
+        KillOnDrop(command.env_remove("HERONFS_CREDENTIAL").stderr(Stdio::null()).spawn().unwrap());
+    wait_for_issuers(&cluster, 4, json!({"peer": 1}));
+    run_line(&cluster, "credential revoke lost").expect_failure(USAGE, &lost_name);
+    run_line(&cluster, &format!("credential revoke {lost_name}")).expect_failure(3, "--force");
+    run_line(&cluster, &format!("credential revoke {lost_name} --force")).expect_success();
+    assert!(is_refused_everywhere(&cluster, &lost) && !is_refused_everywhere(&cluster, &new));
 }
 
 #[test]
