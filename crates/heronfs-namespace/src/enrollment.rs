@@ -17,8 +17,6 @@ use crate::validation::validate_credential_name;
 
 /// A shorter certificate could expire before its first renewal.
 const MIN_CERTIFICATE_LIFETIME: Duration = Duration::from_secs(5);
-/// A `min_serial` further ahead is from another range of serials, or from a mistyped revocation.
-const MAX_SERIAL_GAP: u32 = 1 << 14;
 
 /// The first byte after the tag of [`keys::enrollment`] gives the type of a record.
 fn build_key<V>(kind: &str) -> Key<V> {
@@ -163,10 +161,10 @@ impl WritableState<'_> {
                 self.delete(build_token_key(*token_id))?;
                 EnrollmentReply::Token(record)
             }
-            EnrollmentMutation::Enroll { token_id, peer_id, profile, min_serial } => {
+            EnrollmentMutation::Enroll { token_id, peer_id, profile } => {
                 let record = match self.follow_serial(&build_peer_key(*peer_id))? {
                     Some(record) => record,
-                    None => self.enroll_machine(*token_id, *peer_id, profile, *min_serial)?,
+                    None => self.enroll_machine(*token_id, *peer_id, profile)?,
                 };
                 EnrollmentReply::Machine(Some(record))
             }
@@ -201,7 +199,6 @@ impl WritableState<'_> {
         token_id: TokenId,
         peer_id: PeerId,
         profile: &MachineProfile,
-        min_serial: u32,
     ) -> Result<MachineRecord> {
         let terms = self.spend_token(token_id)?;
         validate_credential_name(&profile.name)?;
@@ -220,7 +217,7 @@ impl WritableState<'_> {
             ))
             .into());
         }
-        let serial = self.select_serial(min_serial)?;
+        let serial = self.select_serial()?;
         let record = MachineRecord {
             peer_id,
             claims: MachineClaims { serial, profile: profile.clone(), terms },
@@ -251,12 +248,9 @@ impl WritableState<'_> {
     }
 
     /// Returns the next serial that has no record and is not revoked. The last one is followed by 0.
-    fn select_serial(&self, min_serial: u32) -> Result<u32> {
-        let mut serial = self.get(&build_last_serial_key())?.unwrap_or(0) + 1;
-        if (serial..serial + MAX_SERIAL_GAP).contains(&min_serial) {
-            serial = min_serial;
-        }
-        for candidate in (serial..MAX_MACHINE_COUNT).chain(0..serial.min(MAX_MACHINE_COUNT)) {
+    fn select_serial(&self) -> Result<u32> {
+        let serial = self.get(&build_last_serial_key())?.unwrap_or(0) + 1;
+        for candidate in (serial..MAX_MACHINE_COUNT).chain(0..serial) {
             let (index, bit) = MachineSet::locate_bit(candidate);
             if self.get_revoked_word(index)? & bit == 0
                 && self.get(&build_machine_key(candidate))?.is_none()

@@ -146,11 +146,6 @@ impl Network {
         self.0.revocations_grew.subscribe()
     }
 
-    /// Returns the machines that this process knows to be revoked.
-    pub fn get_revoked_machines(&self) -> heronfs_proto::MachineSet {
-        self.0.trust_store.revocations.get_machines()
-    }
-
     /// Returns whether this process knows that the credential or the machine `name` is revoked.
     pub fn is_revoked(&self, name: &str) -> bool {
         self.0.trust_store.revocations.contains(name)

@@ -19,9 +19,9 @@ fn build_token(token_id: TokenId, use_count: u32) -> EnrollmentMutation {
     EnrollmentMutation::CreateToken { token_id, use_count, validity: VALIDITY, terms }
 }
 
-fn build_enrollment(key: u128, name: &str, min_serial: u32) -> EnrollmentMutation {
+fn build_enrollment(key: u128, name: &str) -> EnrollmentMutation {
     let profile = MachineProfile { name: name.to_owned(), ..MachineProfile::default() };
-    EnrollmentMutation::Enroll { token_id: TOKEN, peer_id: PeerId(key), profile, min_serial }
+    EnrollmentMutation::Enroll { token_id: TOKEN, peer_id: PeerId(key), profile }
 }
 
 /// Applies `mutation` with the role that it needs.
@@ -39,8 +39,7 @@ fn apply_change(
 
 /// Returns the name of the machine, with its serial.
 fn enroll_machine(group: &mut Group, key: u128, name: &str) -> Result<String, String> {
-    let EnrollmentReply::Machine(record) = apply_change(group, build_enrollment(key, name, 0))?
-    else {
+    let EnrollmentReply::Machine(record) = apply_change(group, build_enrollment(key, name))? else {
         panic!("expected a machine");
     };
     Ok(record.unwrap().claims.get_name().to_string())
@@ -94,7 +93,7 @@ fn revocation_frees_the_name_but_neither_the_key_nor_the_serial() {
     let group = &mut create_root(9);
     enroll_machine(group, 1, "a").unwrap();
     apply_change(group, EnrollmentMutation::RevokeMachine { serial: 1 }).unwrap();
-    let reply = apply_change(group, build_enrollment(1, "other", 0)).unwrap();
+    let reply = apply_change(group, build_enrollment(1, "other")).unwrap();
     assert!(matches!(reply, EnrollmentReply::Machine(Some(record)) if record.revoked.is_some()));
     assert_eq!(enroll_machine(group, 2, "a").unwrap(), "a#2");
     for (name, expected_key) in [("a", Some(2)), ("a#1", Some(1)), ("b#1", None), ("a#3", None)] {
@@ -102,11 +101,8 @@ fn revocation_frees_the_name_but_neither_the_key_nor_the_serial() {
         let EnrollmentReply::Machine(record) = reply else { panic!() };
         assert_eq!(record.map(|record| record.peer_id.0), expected_key, "{name}");
     }
-    apply_change(group, build_enrollment(3, "b", 70)).unwrap();
-    assert_eq!(enroll_machine(group, 4, "c").unwrap(), "c#71");
-    apply_change(group, EnrollmentMutation::RevokeMachine { serial: 73 }).unwrap();
-    apply_change(group, build_enrollment(5, "d", MAX_MACHINE_COUNT)).unwrap();
-    assert_eq!(enroll_machine(group, 6, "e").unwrap(), "e#74");
+    apply_change(group, EnrollmentMutation::RevokeMachine { serial: 3 }).unwrap();
+    assert_eq!(enroll_machine(group, 3, "b").unwrap(), "b#4");
 }
 
 /// Enrolls a machine for each of `keys`, and returns their serials.
@@ -158,7 +154,7 @@ fn more_machines_are_revoked_and_listed_than_names_can_be() {
     let group = &mut create_root(machine_count);
     let serials = Vec::from_iter(1..=machine_count);
     for batch in serials.chunks(MAX_BATCH_LENGTH) {
-        let enroll: fn(u32) -> _ = |it| build_enrollment(it.into(), &it.to_string(), 0);
+        let enroll: fn(u32) -> _ = |it| build_enrollment(it.into(), &it.to_string());
         let revoke = |serial| EnrollmentMutation::RevokeMachine { serial };
         for (role, build_mutation) in [(Role::Peer, enroll), (Role::Admin, revoke)] {
             group.identity = build_identity(role, "caller");
@@ -182,7 +178,7 @@ fn more_machines_are_revoked_and_listed_than_names_can_be() {
 fn machines_and_users_neither_read_nor_change_the_records() {
     let group = &mut create_root(9);
     let mutations = [
-        (build_enrollment(1, "a", 0), Role::Peer),
+        (build_enrollment(1, "a"), Role::Peer),
         (build_token(TokenId(2), 1), Role::Admin),
         (EnrollmentMutation::CancelToken(TokenId(2)), Role::Admin),
         (EnrollmentMutation::RevokeMachine { serial: 1 }, Role::Admin),

@@ -81,8 +81,7 @@ impl RootRegistry {
             let record = self.find_machine(peer_id).await?;
             return record.ok_or_else(|| RegistryError::Refused(token_id.describe_refusal()));
         }
-        let min_serial = self.pool.network().get_revoked_machines().get_upper_bound();
-        let mutation = EnrollmentMutation::Enroll { token_id, peer_id, profile, min_serial };
+        let mutation = EnrollmentMutation::Enroll { token_id, peer_id, profile };
         let request = IndexRequest::Mutate {
             request_id: RequestId { sequence, nonce: rand::random() },
             mutations: vec![Mutation::Enrollment(mutation)],

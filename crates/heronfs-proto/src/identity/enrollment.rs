@@ -123,9 +123,8 @@ pub enum EnrollmentMutation {
     /// The outcome is `Token`, with the deleted record if there was one. Administrators only.
     CancelToken(TokenId),
     /// Spends one use of the token, unless `peer_id` has a record. The outcome is `Machine`, and a
-    /// refusal is `InvalidRequest`. The serial is at least `min_serial`, so that a root group which
-    /// has lost its last changes issues no revoked one. Fleet credentials only.
-    Enroll { token_id: TokenId, peer_id: PeerId, profile: MachineProfile, min_serial: u32 },
+    /// refusal is `InvalidRequest`. Fleet credentials only.
+    Enroll { token_id: TokenId, peer_id: PeerId, profile: MachineProfile },
     /// The outcome is `Machine`. Administrators only.
     RevokeMachine { serial: u32 },
 }

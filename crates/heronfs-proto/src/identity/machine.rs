@@ -86,14 +86,6 @@ impl MachineSet {
         self.0.is_empty()
     }
 
-    /// Returns a number above every serial in the set.
-    pub fn get_upper_bound(&self) -> u32 {
-        let last_word = self.0.last_key_value();
-        last_word.map_or(0, |(index, word)| {
-            index.saturating_mul(u64::BITS).saturating_add(u64::BITS - word.leading_zeros())
-        })
-    }
-
     fn get_word(&self, index: u32) -> u64 {
         self.0.get(&index).copied().unwrap_or(0)
     }
@@ -126,7 +118,6 @@ mod tests {
         assert_eq!(other.subtract(&set), MachineSet::from_iter([65, 1000]));
         assert_eq!([set.merge(&other), set.merge(&other)], [true, false]);
         assert_eq!(Vec::from_iter((0..2000).filter(|it| set.contains(*it))), [0, 63, 64, 65, 1000]);
-        assert_eq!(set.get_upper_bound(), 1001);
         assert!(other.subtract(&set).is_empty());
     }
 
