@@ -85,3 +85,55 @@ of requests by key, so a retry under the new key could apply a mutation twice, o
 | Bind all of those to the name instead | Changes stored records, and works only at a new feature level. |
 | Derive a user's key from the CA key and the name | A leaked key would become valid again with each renewal, and existing files have random keys. |
 | Keep the first key, and let the new key sign the first certificate | Chosen. The identity of a process is constant, so nothing above the transport changes. |
+
+## An independent review
+
+The review read the use of cryptography and the role checks against the design, and found no way to forge, extend or misuse a certificate,
+a token or a signature. Each kind of signature has its own context, and claims that do not decode invalidate a certificate. The faults
+were in the serials and in the command, and each was reproduced on a local cluster.
+
+| fault | fix |
+|---|---|
+| After the root voters were restored from images, a new machine got the serial of a lost one. Revoking either excluded both. | A random start in each generation. |
+| A forced recovery could return the uses of a token, or undo its cancellation (reproduced only in the state machine). | It cancels all tokens. A restore from images looks like a restart, so there the manual asks for a check. |
+| `revoke ws123` printed "Revoked ws123." and left `ws123.example.org` valid. Another letter case did the same, and so would a lost record. | It fails and names the machine. A name that resembles none still succeeds, because the cluster does not know the names of files, and says that it covers no machine. |
+| `revoke peer-6#1 --force` revoked `peer-5#1`, although the root group was available. | It checks the serial if the root group answers within 3 s. |
+
+### Serials after a lost log
+
+| option | verdict |
+|---|---|
+| The issuer sends a minimum above the revoked serials that it knows (the first design) | It covered only revoked machines, and led straight to the lost serial after the highest revoked one. Removed. |
+| A fixed gap in each generation | Two states that continue one image take the same gap. |
+| A gap in proportion to the time, as for blob IDs | At the 320 enrollments a second that one issuer permits, 22 bits last under 4 hours. |
+| An issuer recreates a lost record from the machine's certificate | It comes too late for a machine that is off, and the thief of a fleet key could create permanent records without a token. |
+| A random start in each generation, and a search for the next free serial | Chosen. The bitmap is sparse, so each generation adds about one word. With 200 lost and 4,000 new machines the ranges overlap with a probability of 0.1% (computed). Serials now have up to 7 digits. |
+
+### Mutation tests
+
+Each guard was removed alone.
+
+| guard | tests that failed |
+|---|---|
+| The token's signature | 1 unit test |
+| Its uses; its expiry | 1 test of the state machine each |
+| The revocation at a renewal, from the record; from the issuer's list | 1 protocol test each |
+| The fingerprint of the CA | 1 protocol test |
+| The issuer's chain | 1 protocol test, but only through a revoked fleet. A new unit test presents the true CA after a foreign chain. |
+| The issuer's role | None, because an unmodified machine does not offer the endpoint. The new unit test fails. |
+| Only a fleet credential sends `Enroll` | 1 test of the state machine |
+
+### What held
+
+Single runs on loopback, with a development build on a loaded machine.
+
+| run | result |
+|---|---|
+| A `put` and a `cat` of 200 MiB over 40 s, with machine certificates of 8 s and a user credential that expired and was replaced | Both succeeded, with the right bytes. |
+| The same transfers while 4 of 9 peers were revoked; and while the volume's leader was revoked twice, among 12 peers | Both succeeded. |
+| All issuers paused for 25 s, with certificates of 10 s | A write succeeded 6.3 s after they resumed, and all 9 peers returned. |
+| The root group without a quorum for 30 s, with certificates of 10 s | The machine kept renewing. |
+| 10 variants of a token file, such as CRLF and a byte order mark; UTF-16; `/dev/zero`; durations and zones beyond their limits; a damaged `machine.pem` or `identity` | Each worked, or failed at once with its cause. |
+| The manual from `init` to `retire`, without systemd, and then a forced recovery of `/` | It worked as written. |
+
+The limit of 2,048 names remains. A process could ask the root group about a name instead of holding the list, but then no user could connect while that group is down.
