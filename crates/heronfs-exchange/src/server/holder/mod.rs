@@ -225,7 +225,7 @@ impl Holder {
 
         // Readers of one chunk that each lack other blocks then share one read.
         let blocks = if blocks.len() * 4 > chunk.len() * 3 { chunk } else { blocks.clone() };
-        if !self.make_room(now, blocks.len().max(MIN_COUNTED_BLOCKS)) {
+        if !self.evict_buffers(now, blocks.len().max(MIN_COUNTED_BLOCKS)) {
             return None;
         }
         self.next_id += 1;
@@ -241,7 +241,7 @@ impl Holder {
     }
 
     /// Evicts buffers, and returns whether `block_count` more blocks fit.
-    fn make_room(&mut self, now: BootTime, block_count: usize) -> bool {
+    fn evict_buffers(&mut self, now: BootTime, block_count: usize) -> bool {
         let is_unreserved = |buffer: &Buffer| buffer.is_loaded() && buffer.reservations.is_empty();
         while self.count_blocks(is_unreserved) > MAX_UNRESERVED_BLOCKS
             || self.buffers.values().filter(|it| is_unreserved(it)).count() > MAX_UNRESERVED_BUFFERS
