@@ -330,7 +330,7 @@ impl ReplicaControl {
     }
 
     /// Returns whether the pulls or the drop of a segment may start now.
-    pub(crate) fn take_start_turn(&mut self, now: BootTime) -> bool {
+    pub(crate) fn try_acquire_start_permit(&mut self, now: BootTime) -> bool {
         if self.start_deadline.0.is_none() {
             self.remaining_start_count = self.lag.begin_turn(now);
             self.start_deadline

@@ -82,7 +82,7 @@ impl ReplicaControl {
     pub(crate) fn start_drops(&mut self, now: BootTime, view: &View) {
         while !self.drops.queue.is_empty()
             && self.drops.count_marked_chunks() < MAX_MARKED_CHUNK_COUNT
-            && self.take_start_turn(now)
+            && self.try_acquire_start_permit(now)
         {
             if let Some((index, (plan, expiry))) = self.drops.queue.pop_first()
                 && now < expiry

@@ -224,7 +224,7 @@ impl ReplicaControl {
 
     pub(crate) fn start_pulls(&mut self, now: BootTime, view: &View) {
         while let Some((((_, class), claim_time, index), waiting)) = self.select_next_pull()
-            && (self.table[index].activity().pull.active != 0 || self.take_start_turn(now))
+            && (self.table[index].activity().pull.active != 0 || self.try_acquire_start_permit(now))
         {
             let segment_id = self.table[index].id;
             let state = &mut self.table[index].activity_mut().pull;
