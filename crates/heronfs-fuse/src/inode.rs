@@ -326,7 +326,7 @@ impl InodeState {
     }
 
     /// Keeps `file` for the reads to come, if it is the known version.
-    pub(crate) fn offer_file(&mut self, file: File) {
+    pub(crate) fn cache_open_file(&mut self, file: File) {
         let is_live = |present: &File| self.is_held || present.lease_expiry() > BootTime::now();
         if file.entry().version == self.entry.version && !self.file.as_ref().is_some_and(is_live) {
             self.file = Some(file);

@@ -107,7 +107,7 @@ impl FileSystem {
             && !flags.contains(OFlags::WRONLY)
         {
             self.expects_read.store(true, Ordering::Relaxed);
-            inode.lock_state().offer_file(file);
+            inode.lock_state().cache_open_file(file);
         }
         let needs_refresh = {
             let state = inode.lock_state();

@@ -86,7 +86,7 @@ impl FileSystem {
         if !is_same_node || !self.follow_version(&mut locked, file.entry(), requested_at).await {
             return Err(Errno::ESTALE);
         }
-        locked.lock_state().offer_file(file);
+        locked.lock_state().cache_open_file(file);
         Ok(())
     }
 
@@ -103,7 +103,7 @@ impl FileSystem {
         let file = open_version(&self.client, &inode.volume, version).await;
         let file = file.map_err(translate_node_error)?;
         file.backdate_lease(validated_at);
-        inode.lock_state().offer_file(file);
+        inode.lock_state().cache_open_file(file);
         Ok(())
     }
 

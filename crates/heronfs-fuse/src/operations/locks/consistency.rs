@@ -188,7 +188,7 @@ impl FileSystem {
                     self.replace_version(&mut locked, file.entry(), requested_at);
                 }
             }
-            locked.lock_state().offer_file(file.clone());
+            locked.lock_state().cache_open_file(file.clone());
         } else {
             let mut state = locked.lock_state();
             if !state.is_unlinked {
