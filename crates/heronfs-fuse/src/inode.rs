@@ -66,7 +66,7 @@ pub(crate) struct InodeState {
     /// The grant of a lock has found that another client has removed it.
     pub is_removed: bool,
     /// A poll has found that the inode cannot follow the successor of this version.
-    pub unfollowed_version: Option<VersionId>,
+    pub version_with_incompatible_successor: Option<VersionId>,
     /// A poll has followed the appends from here on, and no reply has shown them yet.
     pub unobserved_offset: Option<u64>,
     /// `ctime`, which never decreases.
@@ -193,7 +193,7 @@ impl Inode {
             is_unlinked: false,
             is_detached: false,
             is_removed: false,
-            unfollowed_version: None,
+            version_with_incompatible_successor: None,
             unobserved_offset: None,
             handles: BTreeMap::new(),
             writers: Writers::default(),
@@ -433,8 +433,8 @@ impl InodeState {
     }
 
     /// Returns whether a poll has found that the inode cannot follow the successor of the known version.
-    pub(crate) fn is_unfollowed(&self) -> bool {
-        self.unfollowed_version == Some(self.entry.version)
+    pub(crate) fn has_incompatible_successor(&self) -> bool {
+        self.version_with_incompatible_successor == Some(self.entry.version)
     }
 
     pub(crate) fn is_open(&self) -> bool {

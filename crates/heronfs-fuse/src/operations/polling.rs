@@ -29,7 +29,7 @@ pub(super) fn split_into_batches(inodes: Vec<Arc<Inode>>) -> Vec<(Name, Vec<Arc<
 fn may_miss_append(state: &InodeState) -> bool {
     state.can_be_looked_up()
         && !state.is_recently_validated()
-        && !state.is_unfollowed()
+        && !state.has_incompatible_successor()
         && (state.can_merge_creation() || !state.is_local())
 }
 
@@ -80,7 +80,7 @@ impl FileSystem {
             false => self.refresh_version(&inode, &inode.get_path()).await,
         };
         if result == Err(Errno::ESTALE) {
-            inode.lock_state().unfollowed_version = Some(version);
+            inode.lock_state().version_with_incompatible_successor = Some(version);
         }
         self.send_kernel_update(&inode).await;
         self.raise_stale_length(&inode).await;

@@ -19,7 +19,7 @@ const STALE_LENGTH: u64 = ALL_PAGES.end;
 /// A writer takes its offsets from the kernel's length, and a grant would have to lower that again.
 fn can_raise_length(state: &InodeState) -> bool {
     let is_plain_reader = |handle: &Handle| !handle.is_writer && handle.lock_use == LockUse::None;
-    state.is_unfollowed()
+    state.has_incompatible_successor()
         && state.can_be_looked_up()
         && state.draft.is_none()
         && state.has_readers()
@@ -58,7 +58,7 @@ impl FileSystem {
     pub(super) async fn keep_stale_length(&self, inode: &Inode) {
         let is_raised = {
             let state = inode.lock_state();
-            state.is_unfollowed()
+            state.has_incompatible_successor()
                 && state.get_excess_range().is_some_and(|range| range.end == STALE_LENGTH)
         };
         if is_raised {
