@@ -1,4 +1,4 @@
-//! Drives a [`Holder`] with tasks: one for each connection and each disk read, and a timer.
+//! Drives a [`HolderBuffers`] with tasks: one for each connection and each disk read, and a timer.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use tokio::task::AbortHandle;
 
 use super::connection::{Backend, serve_connection};
 use super::disk_queue::DiskStatus;
-use super::holder::{BufferId, DiskRead, Holder, HolderOutput, LoadedBlocks};
+use super::holder::{BufferId, DiskRead, HolderBuffers, HolderOutput, LoadedBlocks};
 use super::session::{BlockProvider, Uplink};
 
 /// The disk and the rate limits of a holder.
@@ -61,7 +61,7 @@ pub struct BlockServer<Source> {
 }
 
 struct State {
-    holder: Holder,
+    holder: HolderBuffers,
     wakeups: BTreeMap<u64, Arc<Notify>>,
     reads: BTreeMap<BufferId, AbortHandle>,
     has_timer: bool,
@@ -71,7 +71,7 @@ impl<Source: ChunkSource> BlockServer<Source> {
     /// Creates a server that checks capabilities with `network`. Every server of a process has the
     /// same `uplink`, so that a reader sees the whole backlog at each.
     pub fn new(network: Network, source: Source, uplink: Uplink) -> Arc<Self> {
-        let holder = Holder::new(network.parameters().chunk_size);
+        let holder = HolderBuffers::new(network.parameters().chunk_size);
         let (wakeups, reads, served_bytes) = Default::default();
         let state = Mutex::new(State { holder, wakeups, reads, has_timer: false });
         Arc::new(Self { network, source, uplink, state, served_bytes })
@@ -92,7 +92,10 @@ impl<Source: ChunkSource> BlockServer<Source> {
     }
 
     /// Gives the holder an input and carries out the actions that result.
-    fn update_holder<T>(self: &Arc<Self>, update: impl FnOnce(&mut Holder, BootTime) -> T) -> T {
+    fn update_holder<T>(
+        self: &Arc<Self>,
+        update: impl FnOnce(&mut HolderBuffers, BootTime) -> T,
+    ) -> T {
         let (state, now) = (&mut *self.state.lock(), BootTime::now());
         state.holder.set_disk_status(self.source.get_disk_status(now));
         let result = update(&mut state.holder, now);
@@ -121,7 +124,7 @@ impl<Source: ChunkSource> BlockServer<Source> {
             tokio::spawn(async move {
                 tokio::time::sleep(deadline - now).await;
                 server.state.lock().has_timer = false;
-                server.update_holder(Holder::handle_timeout);
+                server.update_holder(HolderBuffers::handle_timeout);
             });
         }
         result

@@ -15,13 +15,13 @@ const CHUNK_BYTES: u64 = 4 << 20;
 /// A holder with three connections.
 struct Server {
     now: BootTime,
-    holder: Holder,
+    holder: HolderBuffers,
     sessions: Vec<(u64, Session)>,
 }
 
 impl Server {
     fn new() -> Self {
-        let mut holder = Holder::new(ChunkSize::DEFAULT);
+        let mut holder = HolderBuffers::new(ChunkSize::DEFAULT);
         let open_session = |_| (holder.open_connection(), Session::new(Uplink::default()));
         Self { now: BootTime::ZERO, sessions: (0..3).map(open_session).collect(), holder }
     }

@@ -1,10 +1,11 @@
-//! The driver of the product's `Holder`, which serves every kind of reader and pull.
+//! The driver of the product's `HolderBuffers`, which serves every kind of reader and pull.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use heronfs_exchange::{
-    BlockProvider, BufferId, DiskClass, DiskJob, DiskRead, DiskTicket, Holder, HolderOutput, Uplink,
+    BlockProvider, BufferId, DiskClass, DiskJob, DiskRead, DiskTicket, HolderBuffers, HolderOutput,
+    Uplink,
 };
 use heronfs_proto::read::{HolderStatus, LoadRequest, SourceMessage};
 use heronfs_proto::{BLOCK_BYTES, BlobId, BootTime, ChunkSize};
@@ -33,7 +34,7 @@ pub(super) struct BlockServer {
     pub uplink: Uplink,
     /// The status after the latest input.
     pub status: HolderStatus,
-    holder: Holder,
+    holder: HolderBuffers,
     clients: BTreeMap<u64, HolderClient>,
     read_tickets: BTreeMap<BufferId, DiskTicket>,
     has_timer: bool,
@@ -41,7 +42,7 @@ pub(super) struct BlockServer {
 
 impl Default for BlockServer {
     fn default() -> Self {
-        let holder = Holder::new(ChunkSize::DEFAULT);
+        let holder = HolderBuffers::new(ChunkSize::DEFAULT);
         let (uplink, status, clients, read_tickets, has_timer) = Default::default();
         Self { uplink, status, holder, clients, read_tickets, has_timer }
     }
@@ -91,7 +92,7 @@ impl DataPlane {
     fn update_holder<T>(
         &mut self,
         host: usize,
-        update: impl FnOnce(&mut Holder, BootTime) -> T,
+        update: impl FnOnce(&mut HolderBuffers, BootTime) -> T,
     ) -> T {
         let (class, byte_count) = (DiskClass::Reader(Duration::MAX), ChunkSize::DEFAULT.bytes());
         let disk_status = self.hosts[host].disk.queue.get_status(self.now, class, byte_count);
@@ -108,7 +109,7 @@ impl DataPlane {
         {
             self.schedule_on_host(host, deadline, move |plane| {
                 plane.hosts[host].server.has_timer = false;
-                plane.update_holder(host, Holder::handle_timeout);
+                plane.update_holder(host, HolderBuffers::handle_timeout);
             });
         }
         result

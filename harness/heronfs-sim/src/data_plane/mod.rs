@@ -1,5 +1,5 @@
 //! The links and the disks of all hosts, and the product's code that uses them: the read
-//! `Scheduler`, `Session`, `Holder`, `DiskQueue` and storm control.
+//! `Scheduler`, `Session`, `HolderBuffers`, `DiskQueue` and storm control.
 //!
 //! A [`crate::Simulation`] has one [`DataPlane`]. A scenario that needs no ring runs one alone.
 

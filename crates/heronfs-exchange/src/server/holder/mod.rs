@@ -36,7 +36,7 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 /// At most this many connections are woken for the status in each interval, in turn.
 const MAX_STATUS_RECEIVERS: usize = 16;
 
-/// A read that the driver must do, and report with [`Holder::handle_read`].
+/// A read that the driver must do, and report with [`HolderBuffers::handle_read`].
 #[derive(Clone, Debug)]
 pub struct DiskRead {
     /// The read and its chunk.
@@ -47,10 +47,10 @@ pub struct DiskRead {
     pub class: DiskClass,
 }
 
-/// An action for the driver of a [`Holder`].
+/// An action for the driver of a [`HolderBuffers`].
 #[derive(Debug)]
 pub enum HolderOutput {
-    /// Read from the page cache if it has the blocks. Otherwise call [`Holder::handle_queued`].
+    /// Read from the page cache if it has the blocks. Otherwise call [`HolderBuffers::handle_queued`].
     Read(DiskRead),
     /// The result of a read is no longer needed.
     CancelRead(BufferId),
@@ -71,7 +71,7 @@ struct Connection {
 
 /// The state that the connections of a holder share.
 #[derive(Debug)]
-pub struct Holder {
+pub struct HolderBuffers {
     chunk_size: ChunkSize,
     tracker: ReaderTracker,
     buffers: BTreeMap<BufferId, Buffer>,
@@ -84,7 +84,7 @@ pub struct Holder {
     outputs: VecDeque<HolderOutput>,
 }
 
-impl Holder {
+impl HolderBuffers {
     /// Creates a holder without buffers.
     pub fn new(chunk_size: ChunkSize) -> Self {
         Self {

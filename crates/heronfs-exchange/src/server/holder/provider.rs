@@ -1,4 +1,4 @@
-//! One connection's view of a [`Holder`].
+//! One connection's view of a [`HolderBuffers`].
 
 use std::ops::{Range, RangeInclusive};
 use std::task::Poll;
@@ -7,17 +7,17 @@ use heronfs_proto::read::{BufferState, LoadRequest, MissingCause, SharingReader,
 use heronfs_proto::{BlobId, BootTime, ChunkId};
 
 use super::buffer::{BufferId, Content, Reservation};
-use super::{Holder, HolderOutput, get_chunk_range};
+use super::{HolderBuffers, HolderOutput, get_chunk_range};
 use crate::block::{Block, BlockId};
 use crate::server::BlockProvider;
 use crate::tracker::Admission;
 
 struct HolderProvider<'a> {
-    holder: &'a mut Holder,
+    holder: &'a mut HolderBuffers,
     connection_id: u64,
 }
 
-impl Holder {
+impl HolderBuffers {
     /// Returns the provider for the [`crate::Session`] of a connection.
     pub fn get_provider(&mut self, connection_id: u64) -> impl BlockProvider {
         HolderProvider { holder: self, connection_id }
