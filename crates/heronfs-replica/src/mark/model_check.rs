@@ -32,7 +32,7 @@ struct DropModel {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-struct Holder {
+struct HolderState {
     is_on_disk: bool,
     is_advertised: bool,
     is_unlink_queued: bool,
@@ -58,22 +58,22 @@ impl DropModel {
         if self.defect == Some(Defect::ReusedNonce) { 0 } else { mark_number.into() }
     }
 
-    fn is_witness(&self, holder: &Holder) -> bool {
+    fn is_witness(&self, holder: &HolderState) -> bool {
         holder.is_advertised
             || holder.mark.is_some() && self.defect == Some(Defect::MarkedCopyIsWitness)
     }
 }
 
-fn count_copies(holders: &[Holder]) -> u8 {
+fn count_copies(holders: &[HolderState]) -> u8 {
     holders.iter().filter(|holder| holder.is_on_disk).count() as u8
 }
 
 impl Model for DropModel {
-    type State = Vec<Holder>;
+    type State = Vec<HolderState>;
     type Action = (usize, Action);
 
     fn init_states(&self) -> Vec<Self::State> {
-        let holder = Holder {
+        let holder = HolderState {
             is_on_disk: true,
             is_advertised: true,
             is_unlink_queued: false,
