@@ -245,7 +245,7 @@ impl WritableState<'_> {
             }
             self.put(keys::blob(blob_id), &BlobRecord::Live { length, reference_count: 1 })?;
             self.header.usage.stored_bytes += length;
-            self.release_reservation(blob_id, length)?;
+            self.release_quota_reservation(blob_id, length)?;
             extents.push(BlobExtent { blob_id, length });
         }
         Ok(extents)
@@ -287,7 +287,7 @@ impl WritableState<'_> {
             self.spend_work(1);
         }
         self.spend_work(1);
-        self.release_reservation(blob_id, u64::MAX)?;
+        self.release_quota_reservation(blob_id, u64::MAX)?;
         Ok(self.delete(keys::blob(blob_id))?)
     }
 }

@@ -209,11 +209,11 @@ pub(crate) fn revocations() -> Key<String> {
 }
 
 /// The bytes that a blob is charged in addition to its committed length.
-pub(crate) fn reservation(blob_id: BlobId) -> Key<u64> {
+pub(crate) fn quota_reservation(blob_id: BlobId) -> Key<u64> {
     from_tag(16).with_blob(blob_id)
 }
 
-pub(crate) fn reservation_total() -> Key<u64> {
+pub(crate) fn quota_reservation_total() -> Key<u64> {
     from_tag(17)
 }
 

@@ -75,16 +75,16 @@ impl<T: Table> State<T> {
 
     /// Returns whether `directory` has a reservation that has not timed out.
     pub fn has_reserved_name(&self, directory: VersionId) -> Result<bool> {
-        self.has_reservation(directory, |_| true)
+        self.has_name_reservation(directory, |_| true)
     }
 
     /// Like [`Self::has_reserved_name`], without the reservations that outlast their files.
     pub fn has_exclusive_creation(&self, directory: VersionId) -> Result<bool> {
         let prefix = keys::name_reservation(directory, DIRECTORY_RESERVATION_PREFIX);
-        self.has_reservation(directory, |key| !key.starts_with(&prefix.bytes))
+        self.has_name_reservation(directory, |key| !key.starts_with(&prefix.bytes))
     }
 
-    fn has_reservation(
+    fn has_name_reservation(
         &self,
         directory: VersionId,
         is_counted: impl Fn(&[u8]) -> bool,

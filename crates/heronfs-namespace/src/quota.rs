@@ -10,11 +10,11 @@ use crate::state::{State, Table, WritableState};
 
 impl<T: Table> State<T> {
     pub fn get_reserved_bytes(&self) -> Result<u64> {
-        Ok(self.get(&keys::reservation_total())?.unwrap_or(0))
+        Ok(self.get(&keys::quota_reservation_total())?.unwrap_or(0))
     }
 
-    fn get_reservation(&self, blob_id: BlobId) -> Result<u64> {
-        Ok(self.get(&keys::reservation(blob_id))?.unwrap_or(0))
+    fn get_quota_reservation(&self, blob_id: BlobId) -> Result<u64> {
+        Ok(self.get(&keys::quota_reservation(blob_id))?.unwrap_or(0))
     }
 
     pub fn get_part_bytes(&self) -> Result<u64> {
@@ -41,7 +41,7 @@ impl<T: Table> State<T> {
         };
         let mut limit_bytes = u64::MAX;
         for &blob_id in &blob_ids {
-            limit_bytes = limit_bytes.min(self.get_reservation(blob_id)?);
+            limit_bytes = limit_bytes.min(self.get_quota_reservation(blob_id)?);
         }
         if self.permits_unreserved_uploads(quota_bytes)? {
             limit_bytes = limit_bytes.max(UNRESERVED_UPLOAD_BYTES);
@@ -124,25 +124,25 @@ impl WritableState<'_> {
 
     /// Raises the reservation of a pending blob to `length`, if the volume has a quota.
     pub fn reserve_space(&mut self, blob_id: BlobId, length: u64) -> Result<()> {
-        let added_bytes = length.saturating_sub(self.get_reservation(blob_id)?);
+        let added_bytes = length.saturating_sub(self.get_quota_reservation(blob_id)?);
         if added_bytes > 0 && self.header.quota_bytes.is_some() {
             self.enforce_quota(0, added_bytes)?;
-            self.put_count(keys::reservation(blob_id), length)?;
+            self.put_count(keys::quota_reservation(blob_id), length)?;
             let total_bytes = self.get_reserved_bytes()? + added_bytes;
-            self.put_count(keys::reservation_total(), total_bytes)?;
+            self.put_count(keys::quota_reservation_total(), total_bytes)?;
         }
         Ok(())
     }
 
     /// Reduces the reservation of a blob by up to `byte_count`. What a commit leaves of it stays
     /// charged until the blob is dead, because holders can have accepted that many bytes.
-    pub fn release_reservation(&mut self, blob_id: BlobId, byte_count: u64) -> Result<()> {
-        let reserved_bytes = self.get_reservation(blob_id)?;
+    pub fn release_quota_reservation(&mut self, blob_id: BlobId, byte_count: u64) -> Result<()> {
+        let reserved_bytes = self.get_quota_reservation(blob_id)?;
         let released_bytes = reserved_bytes.min(byte_count);
         if released_bytes > 0 {
-            self.put_count(keys::reservation(blob_id), reserved_bytes - released_bytes)?;
+            self.put_count(keys::quota_reservation(blob_id), reserved_bytes - released_bytes)?;
             let total_bytes = self.get_reserved_bytes()? - released_bytes;
-            self.put_count(keys::reservation_total(), total_bytes)?;
+            self.put_count(keys::quota_reservation_total(), total_bytes)?;
         }
         Ok(())
     }

@@ -85,7 +85,7 @@ pub(super) enum Content {
 }
 
 #[derive(Debug)]
-pub(super) struct Reservation {
+pub(super) struct BlockReservation {
     pub connection_id: u64,
     pub blocks: Range<u32>,
     pub unsent_count: u32,
@@ -96,7 +96,7 @@ pub(super) struct Reservation {
 pub(super) struct Buffer {
     pub blocks: Range<u32>,
     pub content: Content,
-    pub reservations: Vec<Reservation>,
+    pub reservations: Vec<BlockReservation>,
     pub used_at: BootTime,
 }
 

@@ -13,7 +13,7 @@ use heronfs_proto::read::{
 use heronfs_proto::transfer::TrafficClass;
 use heronfs_proto::{BlobId, BootTime, ChunkId, ChunkSize};
 
-use self::buffer::{Buffer, Content, Reservation};
+use self::buffer::{BlockReservation, Buffer, Content};
 pub use self::buffer::{BufferId, CachedBlocks, LoadedBlocks};
 use super::disk_queue::{DiskClass, DiskStatus};
 use crate::block::BlockId;
@@ -30,7 +30,7 @@ const MAX_UNRESERVED_BUFFERS: usize = 32;
 /// A loaded buffer is evicted after this long without use if it is unreserved or memory is full.
 const UNUSED_BUFFER_TIMEOUT: Duration = Duration::from_secs(1);
 /// A reservation of a loaded buffer expires after this long without use.
-const RESERVATION_TIMEOUT: Duration = Duration::from_secs(15);
+const BLOCK_RESERVATION_TIMEOUT: Duration = Duration::from_secs(15);
 /// Joined readers get a changed status this often, and also with any other message.
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 /// At most this many connections are woken for the status in each interval, in turn.
@@ -146,7 +146,8 @@ impl HolderBuffers {
         self.ticked_at = now;
         let is_expired = |buffer: &Buffer| {
             let is_reserved = !buffer.reservations.is_empty();
-            let timeout = if is_reserved { RESERVATION_TIMEOUT } else { UNUSED_BUFFER_TIMEOUT };
+            let timeout =
+                if is_reserved { BLOCK_RESERVATION_TIMEOUT } else { UNUSED_BUFFER_TIMEOUT };
             buffer.is_loaded() && now - buffer.used_at > timeout
         };
         while self.evict_oldest_buffer(now, is_expired) {}
@@ -186,11 +187,12 @@ impl HolderBuffers {
         let (blocks, state) = match self.find_or_read_buffer(now, blob_id, &blocks, disk_class) {
             None => (blocks, Some(BufferState::Refused)),
             Some(buffer) => {
-                let is_repeat =
-                    |it: &Reservation| it.connection_id == connection_id && it.blocks == blocks;
+                let is_repeat = |it: &BlockReservation| {
+                    it.connection_id == connection_id && it.blocks == blocks
+                };
                 buffer.reservations.retain(|reservation| !is_repeat(reservation));
                 let (unsent_count, is_pull) = (blocks.len() as u32, class.is_some());
-                let reservation = Reservation { connection_id, blocks, unsent_count, is_pull };
+                let reservation = BlockReservation { connection_id, blocks, unsent_count, is_pull };
                 buffer.reservations.push(reservation);
                 buffer.used_at = now;
                 (buffer.blocks.clone(), buffer.get_state(now))

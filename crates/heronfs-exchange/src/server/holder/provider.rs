@@ -6,7 +6,7 @@ use std::task::Poll;
 use heronfs_proto::read::{BufferState, LoadRequest, MissingCause, SharingReader, SourceMessage};
 use heronfs_proto::{BlobId, BootTime, ChunkId};
 
-use super::buffer::{BufferId, Content, Reservation};
+use super::buffer::{BlockReservation, BufferId, Content};
 use super::{HolderBuffers, HolderOutput, get_chunk_range};
 use crate::block::{Block, BlockId};
 use crate::server::BlockProvider;
@@ -30,7 +30,7 @@ fn get_blob_range(blob_id: BlobId) -> RangeInclusive<BufferId> {
 
 impl HolderProvider<'_> {
     /// Ends this connection's matching reservations, and the reads that only they were waiting for.
-    fn end_reservations(&mut self, blob_id: BlobId, is_ended: impl Fn(&Reservation) -> bool) {
+    fn end_reservations(&mut self, blob_id: BlobId, is_ended: impl Fn(&BlockReservation) -> bool) {
         let mut unneeded_ids = Vec::new();
         for (&id, buffer) in self.holder.buffers.range_mut(get_blob_range(blob_id)) {
             (buffer.reservations)
