@@ -17,7 +17,7 @@ use heronfs_proto::index::{IndexError, IndexRequest};
 use heronfs_proto::ring::PeerInfo;
 use heronfs_proto::{BootTime, Contact, Identity, PeerId, VolumeId};
 
-use self::administration::PendingReservation;
+use self::administration::PendingFounderReservation;
 use crate::context::{Context, Host, Sender};
 use crate::database::StorageResult;
 use crate::history::EarlyPoll;
@@ -58,7 +58,7 @@ pub(crate) struct Group {
     unanswered_seal: Option<(Sender, bool)>,
     /// Present while a recovery polls this peer that has done so since before the peer caught up.
     early_poll: Option<EarlyPoll>,
-    reservations: Vec<PendingReservation>,
+    reservations: Vec<PendingFounderReservation>,
     has_no_replacement: bool,
     last_deletion_check: BootTime,
     next_copy_check: BootTime,
@@ -266,7 +266,7 @@ impl Group {
     pub(crate) fn run_due_work(&mut self, context: &mut Context) -> StorageResult {
         self.poll_syncs(context);
         self.poll_applied(context)?;
-        self.answer_reservations(context);
+        self.answer_founder_reservations(context);
         self.send_promise(context);
         let needs_leader = self.requests.needs_leader() || self.is_handover_pending;
         if let Some(instance) = &mut self.instance {

@@ -22,7 +22,7 @@ use crate::group::Group;
 use crate::history::is_small_group;
 use crate::scrub::Scrub;
 use crate::store::Store;
-use crate::store::tables::read_reservations;
+use crate::store::tables::read_founder_reservations;
 use crate::{
     CatchUpLimits, DatabaseJob, DiskJob, IndexConfig, IndexInput, IndexOutput, IndexStatus,
     IndexStorage, ReplyToken,
@@ -320,7 +320,7 @@ impl IndexService {
         }
         let database = &mut self.host.database;
         let transaction = database.open()?;
-        database.reservations.replace(read_reservations(&transaction)?);
+        database.reservations.replace(read_founder_reservations(&transaction)?);
         let has_discarded_table = find_discarded_table(&transaction)?.is_some();
         database.has_discarded_table.set(has_discarded_table);
         database.is_compaction_due |= has_discarded_table;
@@ -496,7 +496,7 @@ impl IndexService {
             return Some(GroupResponse::Denied(reason));
         }
         if let GroupRequest::Reserve(volume_id) = request
-            && !self.lease_reservation(volume_id)
+            && !self.lease_founder_reservation(volume_id)
         {
             return Some(GroupResponse::AlreadyReserved);
         }
@@ -516,7 +516,7 @@ impl IndexService {
     }
 
     /// Returns `false` if `volume_id` is a root group, and another one has the lease.
-    fn lease_reservation(&mut self, volume_id: VolumeId) -> bool {
+    fn lease_founder_reservation(&mut self, volume_id: VolumeId) -> bool {
         let (now, key) = (self.host.now, volume_id.ring_key());
         let is_stored = self.groups.get(&key).is_some_and(|group| group.store().is_stored());
         if key != RingKey::root_group() || is_stored {

@@ -517,7 +517,7 @@ impl Store {
     ) -> StorageResult {
         self.archive.clear(database)?;
         let (group_id, key) = (self.record.group_id, self.get_key());
-        tables::update_reservations(database, |it| it.retain(|id| *id != group_id))?;
+        tables::update_founder_reservations(database, |it| it.retain(|id| *id != group_id))?;
         (self.record.applied, self.record.compacted) = (position, position);
         self.record.configuration = configuration;
         (self.log, self.epochs) = (Log::new(position), Vec::new());

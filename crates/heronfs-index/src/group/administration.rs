@@ -19,32 +19,32 @@ use crate::instance::Instance;
 use crate::leader::list_sets_of_three;
 use crate::recovery::Recovery;
 use crate::requests::Caller;
-use crate::store::tables::update_reservations;
+use crate::store::tables::update_founder_reservations;
 
 /// The position of a group's first state. It is in generation 0, in which no instance runs.
 const GENESIS_POSITION: LogPosition = LogPosition { term: 1, index: 1 };
 /// The same with the numbers of a predecessor. It prevails over a first state without them.
 const CONTINUED_GENESIS_POSITION: LogPosition = LogPosition { term: 1, index: 2 };
 /// The largest number of unused reservations on one peer. The oldest is discarded.
-const MAX_RESERVATION_COUNT: usize = 256;
+const MAX_FOUNDER_RESERVATION_COUNT: usize = 256;
 /// A reservation fails if it is not durable after this long.
-const RESERVATION_TIMEOUT: Duration = Duration::from_secs(5);
+const FOUNDER_RESERVATION_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A `Reserve` request whose answer waits for a sync.
-pub(super) struct PendingReservation {
+pub(super) struct PendingFounderReservation {
     token: ReplyToken,
     sync_number: SyncNumber,
     deadline: BootTime,
 }
 
-impl PendingReservation {
+impl PendingFounderReservation {
     pub(super) fn send_failure(self, host: &mut Host, reason: &str) {
         host.reply_to_group_request(self.token, GroupResponse::Unavailable(reason.to_owned()));
     }
 }
 
 impl Group {
-    pub(super) fn answer_reservations(&mut self, context: &mut Context) {
+    pub(super) fn answer_founder_reservations(&mut self, context: &mut Context) {
         for reservation in std::mem::take(&mut self.reservations) {
             if context.is_synced(reservation.sync_number) {
                 context.host.reply_to_group_request(reservation.token, GroupResponse::Reserved);
@@ -83,14 +83,15 @@ impl Group {
                 GroupResponse::Unavailable("the peer is retiring".to_owned())
             }
             GroupRequest::Reserve(volume_id) => {
-                update_reservations(&context.host.database, |reservations| {
+                update_founder_reservations(&context.host.database, |reservations| {
                     reservations.retain(|reserved_id| *reserved_id != volume_id);
                     reservations.push(volume_id);
-                    reservations.drain(..reservations.len().saturating_sub(MAX_RESERVATION_COUNT));
+                    reservations
+                        .drain(..reservations.len().saturating_sub(MAX_FOUNDER_RESERVATION_COUNT));
                 })?;
                 let sync_number = context.host.database.request_sync();
-                let deadline = context.now + RESERVATION_TIMEOUT;
-                self.reservations.push(PendingReservation { token, sync_number, deadline });
+                let deadline = context.now + FOUNDER_RESERVATION_TIMEOUT;
+                self.reservations.push(PendingFounderReservation { token, sync_number, deadline });
                 return Ok(None);
             }
             GroupRequest::Found(record) => {

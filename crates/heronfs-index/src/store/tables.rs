@@ -116,14 +116,16 @@ pub(super) fn delete_entries(
     table.retain_in(range, |_, _| false).map_err(convert_error)
 }
 
-pub(crate) fn read_reservations(transaction: &ReadTransaction) -> StorageResult<Vec<VolumeId>> {
+pub(crate) fn read_founder_reservations(
+    transaction: &ReadTransaction,
+) -> StorageResult<Vec<VolumeId>> {
     let Some(table) = open_if_exists(transaction, RESERVATIONS)? else { return Ok(Vec::new()) };
     let record = table.get(0).map_err(convert_error)?.map(|value| decode_record(value.value()));
     Ok(record.transpose()?.unwrap_or_default())
 }
 
 /// Replaces the list of reservations with the result of `update`.
-pub(crate) fn update_reservations(
+pub(crate) fn update_founder_reservations(
     database: &Database,
     update: impl FnOnce(&mut Vec<VolumeId>),
 ) -> StorageResult {
