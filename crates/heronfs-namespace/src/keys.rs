@@ -56,6 +56,7 @@ fn from_tag<V>(tag: u8) -> Key<V> {
     Key::from_bytes(vec![tag])
 }
 
+/// The counters, the epoch, the quota, the retention and the usage.
 pub(crate) fn header() -> Key<Header> {
     from_tag(0)
 }
@@ -237,6 +238,7 @@ pub(crate) fn holds(key_id: PeerId, version: VersionId) -> Key<HoldRecord> {
     from_tag(22).with_wide_number(key_id.0).with_number(version.0)
 }
 
+/// A version that stays readable for one client.
 pub(crate) fn hold(key_id: PeerId, hold_id: HoldId) -> Key<HoldRecord> {
     holds(key_id, hold_id.version).with_number(hold_id.nonce)
 }
@@ -254,6 +256,7 @@ pub(crate) fn hold_item(
     prefix.with_number(hold_id.version.0).with_number(hold_id.nonce)
 }
 
+/// The blocks of a blob that spliced files use, for capabilities.
 pub(crate) fn block_references(blob_id: BlobId) -> Key<BlockReferences> {
     from_tag(24).with_blob(blob_id)
 }

@@ -98,6 +98,9 @@ impl HedgeTimer {
     }
 
     /// Returns the number of further peers to ask at `now`, given the `pending` calls, oldest first.
+    ///
+    /// Each unreachable peer is replaced, which doubles the delay. A hedge without evidence takes a
+    /// token and multiplies the delay by 4. A queued call gets no hedge.
     pub(crate) fn poll_hedge_count<'a>(
         &mut self,
         now: BootTime,

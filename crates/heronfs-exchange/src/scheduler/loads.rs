@@ -168,6 +168,9 @@ impl Scheduler {
 
     /// Returns the holder that can deliver `blocks` at the lowest cost in seconds, among those that
     /// have no load of them.
+    ///
+    /// The cost is the holder's disk time and silence. Unless it is on this host, its reserved blocks,
+    /// the transfer, its backlog for this reader and its zone add to that.
     pub(super) fn choose_holder(
         &self,
         now: BootTime,

@@ -73,6 +73,7 @@ impl Window {
         }
     }
 
+    /// Returns the greater of the delay-based window and the floor, plus the requests in transit.
     pub fn block_count(&self) -> usize {
         // The count in transit follows the rate, so alone it would take many round trips to grow.
         let target_count = self.floor.get_target_rate() * self.min_transit_seconds.unwrap_or(0.0);
