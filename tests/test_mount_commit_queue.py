@@ -64,6 +64,10 @@ class Host:
     def list_unsaved(self) -> list[dict]:
         return list(map(json.loads, self.run_recovery("list", "--json").stdout.splitlines()))
 
+    def wait_for_commit_record(self) -> None:
+        paths = list(self.cache.rglob("*.commit"))
+        wait_until(lambda: any(any(it.read_bytes()) for it in paths), "the record of the commit")
+
     def wait_for_queue(self) -> list[dict]:
         """Return the recovery files, once no commit is queued."""
         wait_until(lambda: all(it["state"] != "queued" for it in self.list_unsaved()), "the queue")
@@ -166,7 +170,7 @@ def test_append_is_applied_once_after_a_kill_during_its_close(host):
         descriptor = host.write_file("log", os.O_APPEND)
         with host.pause_peers():
             pool.submit(os.close, descriptor)
-            wait_until(lambda: list(host.cache.rglob("*.commit")), "the record of the commit")
+            host.wait_for_commit_record()
             kill_daemon(daemon)
     with host.mount():
         assert host.wait_for_queue() == []
@@ -182,7 +186,7 @@ def test_applied_append_is_not_repeated_from_its_record(host, prefix, has_same_k
         descriptor = host.write_file("log", os.O_APPEND)
         with host.pause_peers():
             closing = pool.submit(os.close, descriptor)
-            wait_until(lambda: list(host.cache.rglob("*.commit")), "the record of the commit")
+            host.wait_for_commit_record()
             paths = [*host.cache.rglob("*.commit"), *host.cache.rglob("*.data")]
             for path in paths:
                 os.link(path, host.root / path.name)
@@ -288,21 +292,43 @@ def test_discarded_commit_no_longer_holds_back_changes(host):
     assert not host.directory.has_remote("file") and host.list_unsaved() == []
 
 
-@needs_root
-def test_commit_is_queued_on_a_full_disk(host):
+@pytest.fixture
+def fill_disk(host):
+    """Give `host` a small disk. The result is a function that takes all its free space."""
+
+    def write_filler() -> None:
+        with expect_errno(errno.ENOSPC):
+            (host.cache / "filler").write_bytes(bytes(MIB))
+
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64k", "cache", host.cache], check=True)
-    try:
-        with host.mount(timeout_s=2):
-            descriptor = host.write_file("file", os.O_CREAT)
-            with expect_errno(errno.ENOSPC):
-                (host.cache / "filler").write_bytes(bytes(MIB))
-            with host.pause_peers():
-                close_in_outage(descriptor)
-            wait_until(
-                lambda: host.directory.run("cat", "file", check=False).stdout == b"new", "it"
-            )
-    finally:
-        subprocess.run(["umount", "--lazy", host.cache], check=True)
+    yield write_filler
+    subprocess.run(["umount", "--lazy", host.cache], check=True)
+
+
+@needs_root
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_commit_is_queued_on_a_full_disk(host, fill_disk, is_killed):
+    with ExitStack() as mounts:
+        daemon = mounts.enter_context(host.mount(timeout_s=2))
+        descriptor = host.write_file("file", os.O_CREAT)
+        fill_disk()
+        with host.pause_peers():
+            close_in_outage(descriptor)
+            if is_killed:
+                kill_daemon(daemon)
+                mounts.close()
+                mounts.enter_context(host.mount())
+        wait_until(lambda: host.directory.run("cat", "file", check=False).stdout == b"new", "it")
+
+
+@needs_root
+def test_open_file_is_committed_if_a_full_disk_has_no_room_for_its_checkpoint(host, fill_disk):
+    with host.mount(timeout_s=30):
+        descriptor = host.write_file("file", os.O_CREAT)
+        fill_disk()
+        wait_until(lambda: host.directory.has_remote("file"), "the commit", CHECKPOINT_BOUND_S)
+        assert host.directory.read_remote("file") == b"new"
+        os.close(descriptor)
 
 
 @needs_root

@@ -25,6 +25,11 @@ pub(crate) const RANGE_OVERHEAD_BYTES: u64 = 4096;
 /// The size of the blocks that have a checksum. A write to a part of one reads the rest.
 const CHECKED_BLOCK_BYTES: u64 = 16 << 10;
 
+/// Upper bounds on the parts of a commit record: all but the layout, one range, and one checksum.
+const RECORD_HEADER_BYTES: usize = 6 << 10;
+const RECORD_RANGE_BYTES: usize = 20;
+const RECORD_CHECKSUM_BYTES: usize = 15;
+
 /// Byte ranges of one file, each stored at its own offset.
 pub(crate) struct Spool {
     pub directory: Arc<SpoolDirectory>,
@@ -38,6 +43,8 @@ pub(crate) struct Spool {
     checksums: BTreeMap<u64, u32>,
     stored_bytes: u64,
     charged_bytes: u64,
+    /// The space that is allocated for the commit record.
+    reserved_bytes: usize,
 }
 
 impl Spool {
@@ -47,8 +54,18 @@ impl Spool {
     }
 
     fn from_record(directory: Arc<SpoolDirectory>, record: Arc<DraftRecord>) -> Self {
-        let (ranges, checksums) = Default::default();
-        Self { directory, record, file: None, ranges, checksums, stored_bytes: 0, charged_bytes: 0 }
+        let (file, ranges, checksums, stored_bytes, charged_bytes, reserved_bytes) =
+            Default::default();
+        Self {
+            directory,
+            record,
+            file,
+            ranges,
+            checksums,
+            stored_bytes,
+            charged_bytes,
+            reserved_bytes,
+        }
     }
 
     /// Opens, only for reading, the spool of `record` that an earlier run has described as `layout`.
@@ -74,10 +91,10 @@ impl Spool {
     }
 
     fn create_file(&self) -> io::Result<File> {
-        match self.record.disk.create_empty_file(Part::Data) {
+        match self.record.disk.open_or_create_file(Part::Data) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 self.directory.restore_directory()?;
-                self.record.disk.create_empty_file(Part::Data)
+                self.record.disk.open_or_create_file(Part::Data)
             }
             result => result,
         }
@@ -113,6 +130,17 @@ impl Spool {
             Some(file) => file,
             None => self.file.insert(self.create_file()?),
         };
+        let record_bytes = RECORD_HEADER_BYTES
+            + range_count * RECORD_RANGE_BYTES
+            + (self.checksums.len() + checksums.len()) * RECORD_CHECKSUM_BYTES;
+        if record_bytes > self.reserved_bytes {
+            match self.record.reserve_commit(record_bytes.next_power_of_two()) {
+                // A user has removed the spool directory, so no record could find `file`.
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                result => result?,
+            }
+            self.reserved_bytes = record_bytes.next_power_of_two();
+        }
         // The gaps come first, so that a full disk leaves the stored bytes and their checksums intact.
         let stored = self.ranges.overlapping(&range).map(|it| intersect_ranges(it, &range));
         for part in gaps.into_iter().chain(stored) {

@@ -152,9 +152,9 @@ impl DraftFiles {
         File::options().read(true).write(true).open(self.get_path(part))
     }
 
-    pub(crate) fn create_empty_file(&self, part: Part) -> io::Result<File> {
+    pub(crate) fn open_or_create_file(&self, part: Part) -> io::Result<File> {
         let mut options = File::options();
-        options.read(true).write(true).create(true).truncate(true).mode(0o600);
+        options.read(true).write(true).create(true).truncate(false).mode(0o600);
         options.open(self.get_path(part))
     }
 
@@ -182,8 +182,8 @@ impl Disk for DraftFiles {
         fs::read(self.get_path(part))
     }
 
-    fn create_file(&self, part: Part, content: &[u8]) -> io::Result<()> {
-        self.create_empty_file(part)?.write_all(content)
+    fn write_file(&self, part: Part, content: &[u8]) -> io::Result<()> {
+        self.open_or_create_file(part)?.write_all(content)
     }
 
     fn overwrite_start(&self, part: Part, content: &[u8]) -> io::Result<()> {

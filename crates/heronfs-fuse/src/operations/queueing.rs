@@ -17,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 use super::FileSystem;
 use crate::draft::Draft;
 use crate::draft_content::{DraftContent, SharedLayout};
-use crate::errno::{Result, translate_error, translate_node_error};
+use crate::errno::{Result, is_out_of_space, translate_error, translate_node_error};
 use crate::inode::Inode;
 use crate::queue::description::{ContentLayout, DraftDescription, Expectation};
 use crate::queue::{CommitGuards, QueuedCommit};
@@ -104,7 +104,7 @@ impl FileSystem {
         }
     }
 
-    /// Makes each draft that is at least `min_age` old outlast a power cut.
+    /// Makes each draft that is at least `min_age` old outlast a power cut. On a full disk that takes a commit.
     async fn write_checkpoints(self: &Arc<Self>, min_age: Duration) -> Result<()> {
         let (inodes, started_at) = (self.lock_inodes().list_changing_inodes(), BootTime::now());
         // In a task, because a writeback must not be canceled.
@@ -117,14 +117,22 @@ impl FileSystem {
         self.queue_tasks.layouts.lock().retain(|_, layout| layout.strong_count() > 0);
         let checkpoints = inodes.into_iter().filter_map(|inode| {
             // A store can be much older than the draft that its writeback starts.
-            let is_due = |it: &Draft| it.has_anonymous_writes || it.started_at + min_age <= started_at;
+            let is_due =
+                |it: &Draft| it.has_anonymous_writes || it.started_at + min_age <= started_at;
             let changed_at = inode.lock_state().draft.as_ref().filter(|it| is_due(it))?.changed_at;
             let layout = self.queue_tasks.layouts.lock().get(&inode.number)?.upgrade()?;
             let file_system = self.clone();
             Some(spawn_blocking(move || {
                 file_system.write_checkpoint(&inode, &layout, changed_at).map_err(|error| {
                     let path = file_system.lock_inodes().describe_path(inode.number);
-                    tracing::warn!(path, %error, "the writes to an open file would not outlast a crash");
+                    tracing::warn!(path, %error, "cannot write the checkpoint of an open file");
+                    if is_out_of_space(&error) {
+                        tokio::spawn(async move {
+                            file_system
+                                .commit_draft_implicitly(&mut inode.lock_content().await)
+                                .await
+                        });
+                    }
                     translate_error(Error::from_io("cannot write a checkpoint", error))
                 })
             }))
@@ -159,7 +167,7 @@ impl FileSystem {
     }
 
     /// Serves `syncfs`, and an `fsync` of the root: closed files are committed, and open ones outlast a power cut.
-    /// It commits none of those, because any program on the host would so publish partial files.
+    /// It commits those only on a full disk, because any program on the host would so publish partial files.
     pub(crate) async fn sync_file_system(self: &Arc<Self>) -> Result<()> {
         self.wait_for_exited_processes(None).await;
         let result = self.write_checkpoints(Duration::ZERO).await;

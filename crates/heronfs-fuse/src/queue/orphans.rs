@@ -66,9 +66,9 @@ fn inspect_draft(
                     spool?.save_for_recovery(&description, reason)?;
                 }
             }
-            record.remove_remains()?;
+            record.remove()?;
         }
-        None => record.remove_remains()?,
+        None => record.remove()?,
     }
     Ok(None)
 }

@@ -25,13 +25,15 @@ pub(crate) enum Part {
     Checkpoint,
     /// The next checkpoint, until it is synced.
     NewCheckpoint,
+    /// It is zeros from the first write until the commit, so that a full disk has room for it.
     Commit,
 }
 
 /// The files of one draft. A power cut can undo any change that is not synced.
 pub(crate) trait Disk {
     fn read_file(&self, part: Part) -> io::Result<Vec<u8>>;
-    fn create_file(&self, part: Part, content: &[u8]) -> io::Result<()>;
+    /// Creates the file if necessary, and truncates nothing, so only its growth needs free space.
+    fn write_file(&self, part: Part, content: &[u8]) -> io::Result<()>;
     fn overwrite_start(&self, part: Part, content: &[u8]) -> io::Result<()>;
     fn sync_file(&self, part: Part) -> io::Result<()>;
     fn rename_file(&self, source: Part, destination: Part) -> io::Result<()>;
@@ -178,7 +180,7 @@ impl<D: Disk> Record<D> {
             return Ok(());
         }
         state.has_checkpoint = true;
-        self.disk.create_file(Part::NewCheckpoint, &encode_frame(description))?;
+        self.disk.write_file(Part::NewCheckpoint, &encode_frame(description))?;
         self.disk.sync_file(Part::NewCheckpoint)?;
         self.disk.rename_file(Part::NewCheckpoint, Part::Checkpoint)?;
         self.disk.sync_directory()
@@ -198,6 +200,11 @@ impl<D: Disk> Record<D> {
         Ok(())
     }
 
+    /// Allocates `length` bytes for the commit record of an open draft.
+    pub(crate) fn reserve_commit(&self, length: usize) -> io::Result<()> {
+        self.disk.write_file(Part::Commit, &vec![0; length])
+    }
+
     /// Precedes the commit of the draft that has `description`. After an error the commit can proceed
     /// without a record, and [`Self::sync_commit`] tries again.
     pub(crate) fn start_commit(&self, description: Vec<u8>) -> io::Result<()> {
@@ -212,7 +219,7 @@ impl<D: Disk> Record<D> {
         if let Some((status, description)) = state.status.zip(state.unwritten_description.as_ref())
         {
             let content = [encode_status(&status), encode_frame(description)].concat();
-            self.disk.create_file(Part::Commit, &content)?;
+            self.disk.write_file(Part::Commit, &content)?;
             state.unwritten_description = None;
         }
         Ok(())
@@ -272,19 +279,11 @@ impl<D: Disk> Record<D> {
         }
         // A checkpoint without its commit record would look like an open draft.
         self.remove_checkpoint_files(&mut state)?;
-        if let Some(status) = state.status {
-            ignore_missing_file(self.disk.remove_file(Part::Commit))?;
-            if status.unsynced_in.is_none() {
-                self.disk.sync_directory()?;
-            }
+        ignore_missing_file(self.disk.remove_file(Part::Commit))?;
+        if state.status.is_some_and(|status| status.unsynced_in.is_none()) {
+            self.disk.sync_directory()?;
         }
         state.is_removed = true;
         ignore_missing_file(self.disk.remove_file(Part::Data))
-    }
-
-    /// Like [`Self::remove`], after a [`Self::load`] that has found no valid commit record.
-    pub(crate) fn remove_remains(&self) -> io::Result<()> {
-        ignore_missing_file(self.disk.remove_file(Part::Commit))?;
-        self.remove()
     }
 }

@@ -88,7 +88,11 @@ impl Disk for ModelDisk {
         Ok(world.files[index].contents.last().unwrap().clone())
     }
 
-    fn create_file(&self, part: Part, content: &[u8]) -> io::Result<()> {
+    fn write_file(&self, part: Part, content: &[u8]) -> io::Result<()> {
+        if self.read_file(part).is_ok_and(|allocated| allocated.len() >= content.len()) {
+            self.overwrite_start(part, &content[..content.len() / 2])?;
+            return self.overwrite_start(part, content);
+        }
         let world = &mut *self.0.borrow_mut();
         world.start_operation()?;
         let mut contents = vec![Vec::new(), content[..content.len() / 2].to_vec()];
@@ -151,7 +155,7 @@ struct Simulation {
     schedule: Schedule<ModelRecord>,
     open_drafts: Vec<ModelRecord>,
     draft_count: u64,
-    /// The drafts whose `close` has returned after they were recorded, in that order.
+    /// The drafts whose `close` has returned, in that order.
     closed: Vec<u64>,
     /// The drafts that must end in the index or as recovery files.
     promised: BTreeSet<u64>,
@@ -186,7 +190,8 @@ impl Simulation {
     fn open_draft(&mut self) -> io::Result<()> {
         self.draft_count += 1;
         let record = self.create_record(self.draft_count);
-        if ignore_full_disk(record.disk.create_file(Part::Data, &build_data(self.draft_count)))? {
+        let result = record.disk.write_file(Part::Data, &build_data(self.draft_count));
+        if ignore_full_disk(result.and_then(|()| record.reserve_commit(512)))? {
             self.open_drafts.push(record);
         }
         Ok(())
@@ -222,18 +227,16 @@ impl Simulation {
     fn close_draft(&mut self) -> io::Result<()> {
         let Some(record) = self.open_drafts.pop() else { return Ok(()) };
         let sequence = self.closed.len() as u64;
-        ignore_full_disk(record.start_commit(sequence.to_le_bytes().to_vec()))?;
+        record.start_commit(sequence.to_le_bytes().to_vec())?;
         let is_blocked = self.schedule.iter_commits(&self.volume).next().is_some();
-        let is_recorded = if !is_blocked && self.send_request(&record)? {
-            record.remove().map(|()| true)?
+        if !is_blocked && self.send_request(&record)? {
+            record.remove()?;
         } else {
             self.schedule.push_commit(self.now, self.volume.clone(), record.clone());
-            ignore_full_disk(record.sync_commit())?
-        };
-        if is_recorded {
-            self.closed.push(record.disk.1);
-            self.promised.insert(record.disk.1);
+            record.sync_commit()?;
         }
+        self.closed.push(record.disk.1);
+        self.promised.insert(record.disk.1);
         Ok(())
     }
 
@@ -245,12 +248,12 @@ impl Simulation {
             }
             _ => {}
         }
-        record.remove_remains()
+        record.remove()
     }
 
     /// Returns whether the commit is finished.
     fn attempt_commit(&mut self, record: &ModelRecord) -> io::Result<bool> {
-        ignore_full_disk(record.sync_commit())?;
+        record.sync_commit()?;
         loop {
             match record.plan_step(KEY_ID) {
                 Step::Settle(_) if !self.world.borrow().is_index_reachable => return Ok(false),
@@ -305,7 +308,7 @@ impl Simulation {
                     commits.push((bytes.try_into().map_or(0, u64::from_le_bytes), record));
                 }
                 Some(StoredDraft::Open(_)) => self.recover_draft(&record)?,
-                None => record.remove_remains()?,
+                None => record.remove()?,
             }
         }
         commits.sort_by_key(|(sequence, _)| *sequence);
