@@ -5,6 +5,7 @@ import subprocess
 import sys
 import tempfile
 import uuid
+from contextlib import suppress
 from pathlib import Path
 
 import boto3
@@ -68,10 +69,17 @@ def prefix():
     return uuid.uuid4().hex
 
 
+def consume_marker_error(mount):
+    """A commit that has failed at the exit of a process fails the next change of this session."""
+    with suppress(OSError):
+        os.utime(mount / "data")
+
+
 @pytest.fixture
 def directory(cluster, mount, prefix):
     """An empty directory on the mount."""
-    return create_directory(cluster, mount, prefix)
+    yield create_directory(cluster, mount, prefix)
+    consume_marker_error(mount)
 
 
 @pytest.fixture(scope="session")
@@ -85,7 +93,8 @@ def second_mount(cluster):
 @pytest.fixture
 def second_directory(directory, second_mount, prefix):
     """`directory` on the second mount."""
-    return second_mount / "data" / prefix
+    yield second_mount / "data" / prefix
+    consume_marker_error(second_mount)
 
 
 @pytest.fixture

@@ -234,6 +234,30 @@ def test_queued_commit_replaces_no_later_version(host):
     } == conflicts
 
 
+@pytest.mark.parametrize("is_waiting", [False, True])
+def test_marker_fails_once_if_its_queued_commit_conflicts(host, is_waiting):
+    directory = host.directory
+    with host.mount(timeout_s=1) as daemon:
+        descriptor = host.write_file("result", os.O_CREAT)
+        with host.pause_peers():
+            close_in_outage(descriptor)
+            kill_daemon(daemon)
+    directory.write_remote("result", b"later")
+    [record_path] = host.cache.rglob("*.commit")
+    with open(record_path, "rb") as record:
+        fcntl.flock(record, fcntl.LOCK_EX)
+        with host.mount(timeout_s=30):
+            argv = ["mkdir", f"{directory.path}-done" if is_waiting else directory / "done"]
+            if is_waiting:
+                marker = subprocess.Popen(argv)
+                with pytest.raises(subprocess.TimeoutExpired):
+                    marker.wait(2)
+            record.close()
+            assert len(host.wait_for_queue()) == 1
+            assert (marker.wait() if is_waiting else subprocess.run(argv).returncode) == 1
+            subprocess.run(argv, check=True)
+
+
 def test_mount_takes_no_commit_of_a_running_mount_or_of_another_user(host, prefix):
     credential = create_user(host, prefix, "user")
     with host.mount(timeout_s=1) as daemon:

@@ -82,3 +82,22 @@ os.close(descriptor)
     (directory / "done").mkdir()
     entries = [cluster.get_entry(f"{directory.remote_path}/{it}") for it in ("output", "done")]
     assert entries[0]["size"] == OUTPUT_BYTES and entries[0]["version"] < entries[1]["version"]
+
+
+@pytest.mark.parametrize("change", [*CHANGES, "other directory", "other session"])
+def test_marker_fails_once_if_the_output_conflicts_at_the_exit_of_its_job(directory, change):
+    directory.write_remote("state", b"running")
+    directory.write_remote("output", b"old")
+    (directory / "markers").mkdir()
+    source = "import os, sys; os.write(os.open(sys.argv[1], os.O_WRONLY), b'x'); input('written')"
+    argv = [sys.executable, "-c", source, directory / "output"]
+    with subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as job:
+        job.stdout.read(1)
+        directory.write_remote("output", b"remote")
+        job.communicate(b"\n")
+    assert job.returncode == 0
+    if change == "other session":
+        assert subprocess.run(["mkdir", directory / "done"], start_new_session=True).returncode == 1
+    with expect_errno(errno.EIO):
+        CHANGES.get(change, lambda _: (directory / "markers/done").mkdir())(directory / "state")
+    (directory / "later").mkdir()

@@ -11,6 +11,7 @@ use fuser::{
     ReplyOpen, ReplyStatfs, ReplyWrite, Request, RequestId, SecurityContext, SetAttr, WriteFlags,
 };
 use heronfs_client::RemoveMode;
+use heronfs_proto::BootTime;
 use rustix::fs::OFlags;
 
 use crate::credentials::Credentials;
@@ -133,7 +134,7 @@ impl Filesystem for Dispatcher {
         let (name, mode) = (convert_name(request, parent, name), convert_mode(mode));
         self.dispatch_change(request, reply, [name.build_target()], async move |fs| {
             fs.require_creation_access(&name).await?;
-            fs.wait_for_earlier_data(name.parent).await?;
+            fs.wait_for_earlier_data(name.parent, name.thread_id).await?;
             fs.create_empty_file(name, mode).await
         });
     }
@@ -152,7 +153,7 @@ impl Filesystem for Dispatcher {
         let (name, mode) = (convert_name(request, parent, name), convert_mode(mode));
         self.dispatch_change(request, reply, [name.build_target()], async move |fs| {
             fs.require_creation_access(&name).await?;
-            fs.wait_for_earlier_data(name.parent).await?;
+            fs.wait_for_earlier_data(name.parent, name.thread_id).await?;
             fs.create_directory(name, mode).await
         });
     }
@@ -170,7 +171,7 @@ impl Filesystem for Dispatcher {
         let (name, target) = (convert_name(request, parent, name), target.to_owned());
         self.dispatch_change(request, reply, [name.build_target()], async move |fs| {
             fs.require_creation_access(&name).await?;
-            fs.wait_for_earlier_data(name.parent).await?;
+            fs.wait_for_earlier_data(name.parent, name.thread_id).await?;
             fs.create_symlink(name, &target).await
         });
     }
@@ -179,7 +180,7 @@ impl Filesystem for Dispatcher {
         let (name, mode) = (convert_name(request, parent, name), RemoveMode::File);
         self.dispatch_change(request, reply, [name.build_target()], async move |fs| {
             fs.require_removal_access(&name).await?;
-            fs.wait_for_earlier_data(name.parent).await?;
+            fs.wait_for_earlier_data(name.parent, name.thread_id).await?;
             fs.remove_entry(name, mode).await.inspect(|()| fs.record_entry_change(parent.0))
         });
     }
@@ -188,7 +189,7 @@ impl Filesystem for Dispatcher {
         let (name, mode) = (convert_name(request, parent, name), RemoveMode::EmptyDirectory);
         self.dispatch_change(request, reply, [name.build_target()], async move |fs| {
             fs.require_removal_access(&name).await?;
-            fs.wait_for_earlier_data(name.parent).await?;
+            fs.wait_for_earlier_data(name.parent, name.thread_id).await?;
             fs.remove_entry(name, mode).await.inspect(|()| fs.record_entry_change(parent.0))
         });
     }
@@ -209,7 +210,7 @@ impl Filesystem for Dispatcher {
         let targets = [source.build_target(), destination.build_target()];
         self.dispatch_change(request, reply, targets, async move |fs| {
             fs.require_rename_access(&source, &destination).await?;
-            fs.wait_for_earlier_data(source.parent).await?;
+            fs.wait_for_earlier_data(source.parent, source.thread_id).await?;
             fs.rename_entry(source, destination, flags).await
         });
     }
@@ -230,7 +231,7 @@ impl Filesystem for Dispatcher {
         let (name, mode) = (convert_name(request, parent, name), convert_mode(mode));
         self.dispatch_change(request, reply, [name.build_target()], async move |fs| {
             fs.require_creation_access(&name).await?;
-            fs.wait_for_earlier_data(name.parent).await?;
+            fs.wait_for_earlier_data(name.parent, name.thread_id).await?;
             let result = fs.create_file(name, mode, convert_flags(flags)).await;
             result.inspect(|_| fs.record_entry_change(parent.0))
         });
@@ -244,6 +245,9 @@ impl Filesystem for Dispatcher {
                 return Ok(opened);
             }
             fs.require_open_access(caller, inode.0, flags).await?;
+            if flags.intersects(OFlags::TRUNC | OFlags::APPEND) {
+                fs.report_earlier_failure(inode.0, caller.thread_id, BootTime::now())?;
+            }
             fs.open_file(inode.0, flags, caller.thread_id).await
         });
     }

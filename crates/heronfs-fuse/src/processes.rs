@@ -50,6 +50,19 @@ pub(crate) fn read_process_id(thread_id: u32) -> Option<u32> {
     is_own_namespace().then_some(process_id as u32)
 }
 
+/// Returns whether `thread_id` is closing its descriptors in its exit, and so sees no error. It has no memory by then.
+pub(crate) fn is_exiting(thread_id: u32) -> bool {
+    let status = read_status(thread_id);
+    !status.is_empty() && !status.contains("\nVmSize:") && is_own_namespace()
+}
+
+/// Returns the session of `thread_id`, or `None` if `/proc` cannot tell.
+pub(crate) fn get_session_id(thread_id: u32) -> Option<u32> {
+    let status = read_status(thread_id);
+    let field = status.lines().find_map(|line| line.strip_prefix("NSsid:"))?;
+    field.split_whitespace().next()?.parse().ok().filter(|_| is_own_namespace())
+}
+
 /// Returns the process of `thread_id` and then its ancestors, or `None` if `/proc` cannot tell. A
 /// process that is ending may have lost its parent already, so that gives `None` too.
 pub(crate) fn read_ancestry(thread_id: u32) -> Option<Vec<u32>> {

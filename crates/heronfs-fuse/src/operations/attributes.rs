@@ -147,6 +147,7 @@ impl FileSystem {
         if let Some(length) = changes.size {
             if handle_id.is_none() {
                 self.wait_for_exited_processes_in_write(&inode).await;
+                self.report_earlier_failure(inode_number, thread_id, BootTime::now())?;
             }
             self.record_write_under_locks(&inode, thread_id);
             self.resize_file(&inode, handle_id, thread_id, |_| length).await?;
@@ -161,7 +162,7 @@ impl FileSystem {
         if mode.is_some() || modified.is_some() {
             // A draft takes them into its commit, and a truncation suspends writeback.
             if changes.size.is_none() && inode.lock_state().draft.is_none() {
-                self.wait_for_earlier_data(inode_number).await?;
+                self.wait_for_earlier_data(inode_number, thread_id).await?;
             }
             match self.store_attributes(&inode, mode, modified).await {
                 // The node had the name during this call, so the change has preceded its removal.

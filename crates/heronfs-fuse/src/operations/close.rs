@@ -11,7 +11,7 @@ use crate::draft::Caller;
 use crate::errno::Result;
 use crate::inode::{Inode, InodeState};
 use crate::lock_table::Holder;
-use crate::processes::Opener;
+use crate::processes::{Opener, get_session_id, is_exiting};
 
 /// Returns whether a `close` of `handle_id` by `caller` must acknowledge writes.
 fn has_writes_of(state: &InodeState, handle_id: u64, caller: Caller) -> bool {
@@ -53,7 +53,7 @@ impl FileSystem {
         let release = self.release_record_locks(&inode, Holder::Record(lock_owner.0), commit);
         let result =
             self.write_back_during_flush(&inode, handle_id, caller.thread_id, release).await;
-        self.record_flush(&inode, handle_id);
+        self.record_flush(&inode, handle_id, thread_id);
         result?;
         if inode.lock_state().draft.is_some() {
             self.check_detachment();
@@ -89,6 +89,9 @@ impl FileSystem {
         let cause = if is_requested { CommitCause::Requested } else { CommitCause::Implicit };
         let result = self.commit_for_cause_if(inode, cause, is_due).await;
         inode.lock_state().implicit_commit_id.take_if(|_| is_requested);
+        if result.is_err() && is_exiting(caller.thread_id) {
+            self.record_unreported_failure(inode, get_session_id(caller.thread_id));
+        }
         result
     }
 
@@ -115,6 +118,9 @@ impl FileSystem {
         }
         let (result, earlier_error) =
             (result.and(get_handle_error()), self.take_sync_error(&inode));
+        if earlier_error.is_some() && !has_own_writes {
+            self.remove_reported_failure(&inode);
+        }
         // Only `EIO` permits that the caller's own writes are saved.
         match earlier_error.filter(|_| result.is_ok()) {
             None => result,
@@ -170,13 +176,14 @@ impl FileSystem {
             handle
         };
         if handle.is_some_and(|handle| handle.is_writer) {
+            let session_id = self.get_closer_session_id(handle_id);
             let _registration = self.register_release(&inode, handle_id);
             let has_stores =
                 inode.lock_state().draft.as_ref().is_some_and(|it| it.has_anonymous_writes);
             let result = self.commit_if(&inode, is_abandoned).await;
             inode.lock_state().implicit_commit_id = None;
             if result.is_err() && has_stores {
-                self.record_failed_release(&inode);
+                self.record_unreported_failure(&inode, session_id);
             }
             result?;
         }

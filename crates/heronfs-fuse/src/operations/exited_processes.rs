@@ -5,20 +5,15 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
 
-use fuser::Errno;
 use heronfs_proto::BootTime;
 use parking_lot::Mutex;
 use tokio_util::sync::DropGuard;
 
 use super::FileSystem;
-use crate::errno::Result;
 use crate::inode::{Inode, InodeState};
+use crate::processes::get_session_id;
 use crate::running_operations::RunningOperations;
-
-/// A change of a directory that comes later than this after a failed release is not that job's.
-const FAILURE_REPORT_PERIOD: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct UnawaitedCommits {
@@ -28,14 +23,13 @@ pub(super) struct UnawaitedCommits {
     releases: RunningOperations<()>,
     /// The flushes and the unlocks whose callers were killed, by the time of their `EINTR`.
     interrupted_closes: RunningOperations<BootTime>,
-    /// By the inode number of a directory, when a release has failed to commit a mapping in it.
-    failure_times: Mutex<HashMap<u64, BootTime>>,
 }
 
 struct FlushedHandle {
     inode: Arc<Inode>,
     /// No writeback before this time delays its release.
     settled_at: BootTime,
+    session_id: Option<u32>,
 }
 
 /// Returns whether the inode can have changes that no `close` commits.
@@ -46,12 +40,15 @@ fn may_commit_at_release(state: &InodeState) -> bool {
 }
 
 impl FileSystem {
-    /// Follows each `close` of a descriptor of `handle_id`.
-    pub(super) fn record_flush(&self, inode: &Arc<Inode>, handle_id: u64) {
+    /// Follows each `close` of a descriptor of `handle_id` by `thread_id`.
+    pub(super) fn record_flush(&self, inode: &Arc<Inode>, handle_id: u64, thread_id: u32) {
+        let may_commit = may_commit_at_release(&inode.lock_state());
+        let session_id = may_commit.then(|| get_session_id(thread_id)).flatten();
         let mut handles = self.unawaited_commits.flushed_handles.lock();
         // The release can overtake an interrupted flush.
         if inode.lock_state().handles.get(&handle_id).is_some_and(|handle| handle.is_writer) {
-            let handle = FlushedHandle { inode: inode.clone(), settled_at: BootTime::ZERO };
+            let handle =
+                FlushedHandle { inode: inode.clone(), settled_at: BootTime::ZERO, session_id };
             handles.entry(handle_id).or_insert(handle);
         }
     }
@@ -66,29 +63,9 @@ impl FileSystem {
         registration
     }
 
-    /// Follows a release of `inode` that has failed to commit stores. No call of their process can report
-    /// that, so the next change in its directory does, which is probably the job's marker.
-    pub(super) fn record_failed_release(&self, inode: &Inode) {
-        let (now, location) = (BootTime::now(), self.lock_inodes().get_location(inode.number));
-        // A queued commit holds back the changes by itself.
-        if let Ok(location) = location
-            && self.queue.list_commits(&inode.volume).is_empty()
-        {
-            let mut times = self.unawaited_commits.failure_times.lock();
-            times.retain(|_, time| now - *time < FAILURE_REPORT_PERIOD);
-            times.insert(location.parent, now);
-        }
-    }
-
-    /// Fails once after [`Self::record_failed_release`] for a file in the directory `inode_number`.
-    pub(super) fn report_failed_release(&self, inode_number: u64) -> Result<()> {
-        let time = self.unawaited_commits.failure_times.lock().remove(&inode_number);
-        if time.is_none_or(|time| BootTime::now() - time >= FAILURE_REPORT_PERIOD) {
-            return Ok(());
-        }
-        let path = self.lock_inodes().describe_path(inode_number);
-        tracing::warn!(path, "returning EIO, because a mapped file in this directory is not saved");
-        Err(Errno::EIO)
+    /// Returns the session of the first process that has closed a descriptor of `handle_id`.
+    pub(super) fn get_closer_session_id(&self, handle_id: u64) -> Option<u32> {
+        self.unawaited_commits.flushed_handles.lock().get(&handle_id)?.session_id
     }
 
     /// Makes later changes wait until the result is dropped.

@@ -19,6 +19,7 @@ mod polling;
 mod queueing;
 mod read;
 mod stale_length;
+mod unreported_failures;
 mod versions;
 mod volume;
 mod write;
@@ -65,6 +66,7 @@ pub(crate) struct FileSystem {
     queue: CommitQueue,
     queue_tasks: queueing::QueueTasks,
     unawaited_commits: exited_processes::UnawaitedCommits,
+    unreported_failures: unreported_failures::UnreportedFailures,
     pub watchdog: Watchdog,
     pub session_threads: SessionThreads,
     /// Set before the session starts.
@@ -122,6 +124,7 @@ impl FileSystem {
             queue: CommitQueue::new(client.clone(), spool_directory.clone()),
             queue_tasks: Default::default(),
             unawaited_commits: Default::default(),
+            unreported_failures: Default::default(),
             client,
             mount_point,
             spool_directory,

@@ -56,9 +56,11 @@ impl FileSystem {
         tokio::spawn(async move {
             let QueueTasks { stop, attempts, .. } = &file_system.queue_tasks;
             let _attempts_guard = attempts.lock().await;
-            let record_failure = |target: &RemotePath, error| {
-                let errno = translate_node_error(error);
-                file_system.sync_errors.lock().insert_error(vec![target.clone()], errno);
+            let record_failure = |description: &DraftDescription, error| {
+                let (paths, errno) =
+                    (vec![description.target.clone()], translate_node_error(error));
+                file_system.sync_errors.lock().insert_error(paths, errno);
+                file_system.unreported_failures.record_queue_failure(description);
             };
             let attempts = file_system.queue.run_attempts(record_failure);
             stop.run_until_cancelled(futures::future::join(
@@ -241,12 +243,17 @@ impl FileSystem {
     }
 
     /// Precedes a change of the entries or the attributes of `inode_number`, which no earlier data may follow.
-    pub(crate) async fn wait_for_earlier_data(&self, inode_number: u64) -> Result<()> {
+    pub(crate) async fn wait_for_earlier_data(
+        &self,
+        inode_number: u64,
+        thread_id: u32,
+    ) -> Result<()> {
         // The root has no inode, and refuses every change.
         let Ok(inode) = self.get_inode(inode_number) else { return Ok(()) };
+        let started_at = BootTime::now();
         self.wait_for_exited_processes(None).await;
-        self.report_failed_release(inode_number)?;
-        self.queue.wait_for_volume(&inode.volume).await.map_err(translate_error)
+        self.queue.wait_for_volume(&inode.volume).await.map_err(translate_error)?;
+        self.report_earlier_failure(inode_number, thread_id, started_at)
     }
 
     /// Waits for the queued commits in `volume` whose target satisfies `is_selected`.

@@ -20,8 +20,8 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use heronfs_client::{
-    Client, DirectoryReservation, Entry, Error, ErrorKind, Name, NameReservation, NodeLock,
-    RemotePath, Result, VolumeFence,
+    Client, DirectoryReservation, Entry, Error, ErrorKind, Name, NameReservation, NodeLock, Result,
+    VolumeFence,
 };
 use heronfs_proto::BootTime;
 use heronfs_proto::index::IndexError;
@@ -204,8 +204,8 @@ impl CommitQueue {
         }
     }
 
-    /// Attempts the commits forever. `on_failure` gets the target of each one that is given up.
-    pub(crate) async fn run_attempts(&self, on_failure: impl Fn(&RemotePath, Error)) -> ! {
+    /// Attempts the commits forever. `on_failure` gets each one that is given up.
+    pub(crate) async fn run_attempts(&self, on_failure: impl Fn(&DraftDescription, Error)) -> ! {
         let mut attempts = FuturesUnordered::new();
         loop {
             let (now, on_failure) = (BootTime::now(), &on_failure);
@@ -234,7 +234,7 @@ impl CommitQueue {
     async fn attempt_commit(
         &self,
         commit: &QueuedCommit,
-        on_failure: impl Fn(&RemotePath, Error),
+        on_failure: impl Fn(&DraftDescription, Error),
     ) -> Result<()> {
         let (record, mut content) = (&commit.record, commit.content.lock().await);
         let mut description = commit.description.clone();
@@ -258,7 +258,7 @@ impl CommitQueue {
                     .save_for_recovery(&description, &error.to_string())
                     .await
                     .map_err(describe_disk_error)?;
-                on_failure(&description.target, error);
+                on_failure(&description, error);
             }
         }
         block_in_place(|| record.remove()).map_err(describe_disk_error)?;
