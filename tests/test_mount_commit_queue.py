@@ -10,6 +10,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -194,8 +195,36 @@ def test_applied_append_is_not_repeated_from_its_record(host, prefix, has_same_k
     for path in paths:
         os.rename(host.root / path.name, path)
     with host.mount("--credential", first if has_same_key else second):
-        assert len(host.wait_for_queue()) == (0 if has_same_key else 1)
+        failed = host.wait_for_queue()
+    assert len(failed) == (0 if has_same_key else 1)
+    assert all(host.run_recovery("store", it["name"], check=False).returncode == 2 for it in failed)
     assert host.directory.read_remote("log") == b"savednew"
+
+
+@pytest.mark.parametrize("is_concurrent", [False, True])
+def test_repeated_recovery_store_appends_once(host, is_concurrent):
+    """Links keep the files as an unknown outcome would leave them."""
+    host.directory.write_remote("log", b"saved")
+    with host.mount() as daemon:
+        descriptor = host.write_file("log", os.O_APPEND)
+        root = os.open(host.root / "mount", os.O_RDONLY)
+        os.fsync(root)
+        kill_daemon(daemon, descriptor, root)
+    [failed] = host.list_unsaved()
+    store_file = partial(host.run_recovery, "store", failed["name"], check=False)
+    if is_concurrent:
+        with ThreadPoolExecutor(4) as pool:
+            commands = [pool.submit(store_file) for _ in range(4)]
+        assert [it.result().returncode for it in commands].count(0) == 1
+    else:
+        paths = [Path(failed["local_path"]), *host.cache.rglob("origin-*")]
+        for path in paths:
+            os.link(path, host.root / path.name)
+        assert store_file().returncode == 0
+        for path in paths:
+            os.rename(host.root / path.name, path)
+        assert store_file().returncode == 0
+    assert host.directory.read_remote("log") == b"savednew" and host.list_unsaved() == []
 
 
 def test_commit_with_an_unknown_outcome_is_not_repeated(host):

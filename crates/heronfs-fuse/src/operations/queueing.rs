@@ -208,6 +208,7 @@ impl FileSystem {
             kind: draft.kind,
             has_writes: draft.has_writes,
             needs_lock: false,
+            may_be_applied: false,
             length,
             mode: draft.mode,
             creation_mode,
@@ -226,7 +227,8 @@ impl FileSystem {
         let locks = self.list_draft_locks(inode);
         let mut description = self.describe_draft(inode, |length| content.get_final_layout(length));
         description.needs_lock = !locks.is_empty();
-        let write_record = || content.get_record().start_commit(description.encode());
+        let write_record =
+            || content.get_record().start_commit(description.encode(), description.is_append());
         if let Err(error) = self.session_threads.run_blocking_call(write_record).await {
             tracing::warn!(path = description.display_path, %error, "cannot record a commit");
         }

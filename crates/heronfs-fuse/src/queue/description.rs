@@ -51,6 +51,8 @@ pub(crate) struct DraftDescription {
     pub has_writes: bool,
     /// It may be committed only under a lock of its daemon.
     pub needs_lock: bool,
+    /// It has become a recovery file although the index may have applied its commit.
+    pub may_be_applied: bool,
     pub length: u64,
     /// The result of a `chmod`.
     pub mode: Option<u32>,
@@ -74,6 +76,7 @@ impl DraftDescription {
             kind: DraftKind::Replacement,
             has_writes: true,
             needs_lock: false,
+            may_be_applied: false,
             length,
             mode: None,
             creation_mode: 0o644,
@@ -85,6 +88,11 @@ impl DraftDescription {
                 checksums: None,
             },
         }
+    }
+
+    /// Returns whether its commit follows any version, so that no condition prevents a second one.
+    pub(crate) fn is_append(&self) -> bool {
+        self.kind == DraftKind::Append && !matches!(self.expectation, Expectation::Reservation(_))
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {

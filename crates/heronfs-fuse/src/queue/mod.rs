@@ -246,14 +246,17 @@ impl CommitQueue {
                 }
                 result => result.map_err(describe_disk_error)?,
             };
-        let (path, draft) = (&description.display_path, content.as_mut().expect("it is claimed"));
+        let draft = content.as_mut().expect("it is claimed");
         match self.run_steps(commit, &description, draft).await {
-            Ok(Ok(())) => tracing::info!(path, "a queued commit is finished"),
+            Ok(Ok(())) => {
+                tracing::info!(path = description.display_path, "a queued commit is finished")
+            }
             Err(error) if is_outage(&error) => {
                 content.take_if(|_| commit.guards.is_none());
                 return Err(error);
             }
             Ok(Err(error)) | Err(error) => {
+                description.may_be_applied = error.kind() == ErrorKind::OutcomeUnknown;
                 draft
                     .save_for_recovery(&description, &error.to_string())
                     .await
@@ -374,7 +377,10 @@ impl CommitQueue {
             if !record.has_commit_record()
                 && let Some(content) = &mut *commit.content.lock().await
             {
-                let _ = content.save_for_recovery(description, "the mount was stopped").await;
+                let step = record.plan_step(self.client.network().identity().key_id);
+                let description =
+                    DraftDescription { may_be_applied: step != Step::Send, ..description.clone() };
+                let _ = content.save_for_recovery(&description, "the mount was stopped").await;
             } else {
                 let path = &description.display_path;
                 tracing::warn!(path, "a commit stays queued for the next mount");

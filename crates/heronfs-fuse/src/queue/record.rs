@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 /// The [`Status`] has this much room at the start of a commit record. It is within one sector, and
 /// is overwritten in place, which needs no free space.
-const STATUS_BYTES: usize = 256;
+pub(crate) const STATUS_BYTES: usize = 256;
 
 /// One of the files of a draft.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -109,7 +109,8 @@ pub(crate) fn decode_frame(bytes: &[u8]) -> Option<&[u8]> {
     (!crc32fast::hash(content) == u32::from_le_bytes(*checksum)).then_some(content)
 }
 
-fn encode_status(status: &Status) -> Vec<u8> {
+/// Returns a frame of [`STATUS_BYTES`].
+pub(crate) fn encode_status(status: &impl Serialize) -> Vec<u8> {
     let mut bytes = encode_frame(&postcard::to_stdvec(status).expect("a status is encodable"));
     assert!(bytes.len() <= STATUS_BYTES);
     bytes.resize(STATUS_BYTES, 0);
@@ -207,11 +208,17 @@ impl<D: Disk> Record<D> {
 
     /// Precedes the commit of the draft that has `description`. After an error the commit can proceed
     /// without a record, and [`Self::sync_commit`] tries again.
-    pub(crate) fn start_commit(&self, description: Vec<u8>) -> io::Result<()> {
+    ///
+    /// If it `is_append` and has a checkpoint, the record is synced. A power cut could otherwise leave
+    /// only the checkpoint of an applied append, which `recovery store` would repeat.
+    pub(crate) fn start_commit(&self, description: Vec<u8>, is_append: bool) -> io::Result<()> {
         let mut state = self.state.lock();
         state.status = Some(Status { unsynced_in: Some(self.boot_id), request: None });
         state.unwritten_description = Some(description);
-        self.write_commit(&mut state)
+        self.write_commit(&mut state)?;
+        let needs_sync = is_append && state.has_checkpoint;
+        drop(state);
+        if needs_sync { self.sync_commit() } else { Ok(()) }
     }
 
     /// A partly written record is damaged, and so permits no commit.
@@ -278,9 +285,14 @@ impl<D: Disk> Record<D> {
             return Ok(());
         }
         // A checkpoint without its commit record would look like an open draft.
+        let is_synced = state.status.is_some_and(|status| status.unsynced_in.is_none());
+        let had_checkpoint = state.has_checkpoint;
         self.remove_checkpoint_files(&mut state)?;
+        if is_synced && had_checkpoint {
+            self.disk.sync_directory()?;
+        }
         ignore_missing_file(self.disk.remove_file(Part::Commit))?;
-        if state.status.is_some_and(|status| status.unsynced_in.is_none()) {
+        if is_synced {
             self.disk.sync_directory()?;
         }
         state.is_removed = true;

@@ -26,7 +26,7 @@ pub(crate) async fn replay_commit(
         return Err(IndexError::NoSuchVolume(target.volume.clone()).into());
     }
     let is_exclusive = matches!(description.expectation, Expectation::Reservation(_));
-    let is_append = description.kind == DraftKind::Append && !is_exclusive;
+    let is_append = description.is_append();
     let can_be_superseded = !description.has_writes && !is_exclusive;
     let attributes = Attributes { mode: *mode, modified: *modified, metadata: None };
     let mut has_lost_reservation = false;

@@ -227,7 +227,7 @@ impl Simulation {
     fn close_draft(&mut self) -> io::Result<()> {
         let Some(record) = self.open_drafts.pop() else { return Ok(()) };
         let sequence = self.closed.len() as u64;
-        record.start_commit(sequence.to_le_bytes().to_vec())?;
+        record.start_commit(sequence.to_le_bytes().to_vec(), true)?;
         let is_blocked = self.schedule.iter_commits(&self.volume).next().is_some();
         if !is_blocked && self.send_request(&record)? {
             record.remove()?;
@@ -307,7 +307,11 @@ impl Simulation {
                 Some(StoredDraft::Closed(bytes)) => {
                     commits.push((bytes.try_into().map_or(0, u64::from_le_bytes), record));
                 }
-                Some(StoredDraft::Open(_)) => self.recover_draft(&record)?,
+                Some(StoredDraft::Open(_)) => {
+                    let is_applied = self.world.borrow().applied.contains(&record.disk.1);
+                    assert!(!is_applied, "the applied draft {} looks open", record.disk.1);
+                    self.recover_draft(&record)?;
+                }
                 None => record.remove()?,
             }
         }

@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -11,12 +12,11 @@ use heronfs_proto::index::{IndexError, UnixTime};
 use rangemap::RangeSet;
 
 use super::{Origin, RECOVERY_DIRECTORY_NAME, get_list_path, get_origin_path};
-use crate::draft::DraftKind;
 use crate::draft_content::DraftContent;
 use crate::private_directory::list_private_directories;
 use crate::queue::description::{DraftDescription, Expectation};
 use crate::queue::orphans::collect_orphans;
-use crate::queue::record::{Part, decode_frame};
+use crate::queue::record::{Part, STATUS_BYTES, SentRequest, decode_frame, encode_status};
 use crate::queue::replay::replay_commit;
 use crate::spool::Spool;
 use crate::spool_directory::{DraftRecord, Owner, SPOOL_DIRECTORY_NAME, SpoolDirectory};
@@ -42,7 +42,8 @@ pub struct UnsavedFile {
 
 enum Source {
     Queue(Arc<DraftRecord>),
-    Recovery(Option<Box<Origin>>),
+    /// With the path of the origin.
+    Recovery(Option<(Box<Origin>, PathBuf)>),
 }
 
 /// This user's [`UnsavedFile`]s in one cache directory.
@@ -151,14 +152,75 @@ impl UnsavedFiles {
         let (description, ranges) = plan_commit(client, file, destination, is_forced).await?;
         let mut spool = Spool::new(self.0.clone());
         spool.set_file(
-            File::open(&file.local_path).map_err(describe_error(&file.local_path))?,
+            lock_file(&file.local_path).map_err(describe_error(&file.local_path))?,
             &ranges,
         );
         let mut content = DraftContent::from_spool(client.clone(), spool, &description);
-        let entry = replay_commit(client, &description, &mut content).await?;
+        let replay = replay_commit(client, &description, &mut content);
+        let entry = match &file.source {
+            Source::Recovery(Some((_, origin_path))) if description.is_append() => {
+                append_once(client, &description, origin_path, is_forced, replay).await?
+            }
+            _ => replay.await?,
+        };
         self.discard_file(file).map_err(describe_error(&file.local_path))?;
         Ok(entry.expect("a draft with writes is not superseded"))
     }
+}
+
+/// Opens the recovery file `path`, once no other process is storing it.
+fn lock_file(path: &Path) -> io::Result<File> {
+    let file = File::open(path)?;
+    file.lock()?;
+    path.metadata().map(|_| file)
+}
+
+/// Runs `replay`, unless the index has applied the request that an earlier call has left in `origin_path`.
+async fn append_once(
+    client: &Client,
+    description: &DraftDescription,
+    origin_path: &Path,
+    is_forced: bool,
+    replay: impl Future<Output = Result<Option<Entry>>>,
+) -> Result<Option<Entry>> {
+    let (key_id, mut status) = (client.network().identity().key_id, [0; STATUS_BYTES]);
+    let origin_file = File::options().read(true).write(true).open(origin_path);
+    let origin_file = origin_file.map_err(describe_error(origin_path))?;
+    origin_file.read_exact_at(&mut status, 0).map_err(describe_error(origin_path))?;
+    let outcome = match decode_frame(&status).map(postcard::from_bytes::<Option<SentRequest>>) {
+        Some(Ok(None)) => Ok(None),
+        Some(Ok(Some(request))) if request.key_id == key_id => {
+            client.settle_commit(&description.target.volume, request.request_id).await
+        }
+        _ => Err(Error::OutcomeUnknown("the request of this append is not known".to_owned())),
+    };
+    match outcome {
+        Ok(None) => {}
+        Ok(Some(entry)) if client.has_required_copies(&entry).await => return Ok(Some(entry)),
+        Ok(Some(_)) => {
+            let message = "it is appended, but its copies are not confirmed";
+            return Err(Error::OutcomeUnknown(message.to_owned()));
+        }
+        Err(Error::OutcomeUnknown(_)) if is_forced => {}
+        Err(Error::OutcomeUnknown(_)) => {
+            let message = "an earlier command may have appended it; --force appends it again";
+            return Err(Error::OutcomeUnknown(message.to_owned()));
+        }
+        Err(error) => return Err(error),
+    }
+    let origin_file = Arc::new(origin_file);
+    let set_request = move |request: Option<SentRequest>| {
+        origin_file.write_all_at(&encode_status(&request), 0)?;
+        origin_file.sync_data()
+    };
+    let recorder = set_request.clone();
+    let record_request = move |request_id| recorder(Some(SentRequest { key_id, request_id }));
+    let result = Client::record_commits(record_request, replay).await;
+    // The index will forget that it has not applied the request.
+    if result.as_ref().is_err_and(|error| error.kind() != ErrorKind::OutcomeUnknown) {
+        let _ = set_request(None);
+    }
+    result
 }
 
 /// Returns `None` if `local_path` is the list of another file, or is gone.
@@ -172,20 +234,22 @@ fn inspect_recovery_file(
     }
     let metadata = local_path.metadata().ok().filter(|metadata| metadata.is_file())?;
     let origin = spool_directories.iter().find_map(|directory| {
-        let bytes = fs::read(get_origin_path(directory, &local_path)).ok()?;
-        postcard::from_bytes::<Box<Origin>>(decode_frame(&bytes)?).ok()
+        let path = get_origin_path(directory, &local_path);
+        let bytes = fs::read(&path).ok()?;
+        let frame = decode_frame(bytes.get(STATUS_BYTES..)?)?;
+        Some((postcard::from_bytes::<Box<Origin>>(frame).ok()?, path))
     });
     let name = local_path.file_name()?.to_string_lossy().into_owned();
     let (time, file_name) = name.split_once('-').unwrap_or_default();
     let has_own_name =
-        origin.as_ref().is_some_and(|it| it.description.get_file_name() == file_name);
+        origin.as_ref().is_some_and(|(it, _)| it.description.get_file_name() == file_name);
     let is_partial = has_extension("partial") && !has_own_name;
     Some(UnsavedFile {
         time: time.parse().map(UnixTime).or(metadata.modified().map(Into::into)).ok()?,
-        remote_path: origin.as_ref().map(|origin| origin.description.display_path.clone()),
+        remote_path: origin.as_ref().map(|(origin, _)| origin.description.display_path.clone()),
         length: metadata.len(),
         is_complete: !is_partial && !get_list_path(&local_path).exists(),
-        reason: origin.as_ref().map(|origin| origin.reason.clone()),
+        reason: origin.as_ref().map(|(origin, _)| origin.reason.clone()),
         source: Source::Recovery(origin),
         name,
         local_path,
@@ -203,8 +267,8 @@ async fn plan_commit(
     let Source::Recovery(origin) = &file.source else {
         return refuse("is queued; a mount with its credential commits it");
     };
-    let cluster = Owner::from_client(client).cluster;
-    let original = origin.as_ref().filter(|it| it.cluster == cluster).map(|it| &it.description);
+    let (cluster, origin) = (Owner::from_client(client).cluster, origin.as_ref().map(|it| &it.0));
+    let original = origin.filter(|it| it.cluster == cluster).map(|it| &it.description);
     let listed_ranges = file.read_ranges()?;
     let is_damaged = original
         .zip(listed_ranges.as_ref())
@@ -220,8 +284,12 @@ async fn plan_commit(
         }
         (None, None) => return refuse("has no recorded path; give a destination"),
     };
-    let is_exclusive = matches!(description.expectation, Expectation::Reservation(_));
-    if description.kind == DraftKind::Append && !is_exclusive {
+    if description.is_append() {
+        if description.may_be_applied && !is_forced {
+            return refuse(
+                "may be appended already; compare the file, and discard it or use --force",
+            );
+        }
         if is_damaged || description.length != file.length {
             return refuse("is an append that has been changed or damaged; give a destination");
         }

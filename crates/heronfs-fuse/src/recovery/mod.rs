@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::private_directory::{create_private_directory, list_private_directories};
 use crate::queue::description::DraftDescription;
-use crate::queue::record::{Part, encode_frame};
+use crate::queue::record::{Part, SentRequest, encode_frame, encode_status};
 use crate::spool_directory::DraftFiles;
 
 const RECOVERY_DIRECTORY_NAME: &str = "heronfs-recovery";
@@ -35,6 +35,8 @@ pub(crate) struct RecoveryDirectory {
 }
 
 /// Where a recovery file comes from. One of release 0.2.0, or one from a full disk, has none.
+///
+/// Like a commit record, its file starts with the last request of `recovery store`.
 #[derive(Serialize, Deserialize)]
 struct Origin {
     /// The hash of the cluster to which the node IDs and the versions belong.
@@ -138,7 +140,8 @@ impl RecoveryDirectory {
         description.layout.checksums = None;
         let cluster = files.run.name.owner.cluster;
         let origin = Origin { cluster, reason: reason.to_owned(), description };
-        let content = encode_frame(&postcard::to_stdvec(&origin).expect("an origin is encodable"));
+        let frame = encode_frame(&postcard::to_stdvec(&origin).expect("an origin is encodable"));
+        let content = [encode_status(&None::<SentRequest>), frame].concat();
         let result = write_new_file(&get_origin_path(&self.spool_directory, &path), &content);
         let sync_path = |path: &Path| File::open(path)?.sync_all();
         let results = [&path, &directory, &self.spool_directory].map(|path| sync_path(path));
