@@ -142,6 +142,7 @@ def test_cut_off_mount_fails_within_the_timeout_and_recovers(prefix, tmp_path):
         wait_until(lambda: os.access(directory / "file", os.F_OK), "the mount to recover")
         assert os.pread(reader, 7, 0) == b"content"
         assert os.listdir(directory.path) == ["file", "new"]
+        assert (directory / "new").read_bytes() == b"queued"
         os.close(reader)
 
 

@@ -91,6 +91,26 @@ def test_open_file_is_not_hidden_by_a_remote_replacement(directory, second_direc
         assert writer.run_call("close", descriptor) is None
 
 
+@pytest.mark.parametrize("action", ["sync", "rename", "unlink"])
+def test_open_file_is_not_hidden_by_a_remote_append(directory, second_directory, action):
+    directory.write_remote("file", b"old")
+    with LockProcess() as writer:
+        descriptor = writer.open_file(directory / "file", os.O_WRONLY | os.O_TRUNC)
+        assert writer.run_call("write", descriptor, b"new") == 3
+        with open(second_directory / "file", "ab") as appender:
+            appender.write(b" remote")
+        if action == "sync":
+            with expect_errno(errno.ESTALE):
+                sync_path(directory / "file")
+            assert directory.read_remote("file") == b"old remote"
+        elif action == "rename":
+            (directory / "file").rename(directory / "moved")
+            assert directory.read_remote("moved") == b"old remote"
+        else:
+            (directory / "file").unlink()
+        assert writer.run_call("close", descriptor) == "ESTALE"
+
+
 def test_sync_reports_a_truncation_that_an_edit_has_overtaken(directory, second_directory):
     directory.write_remote("file", b"old")
     with open(directory / "file", "wb") as file:
