@@ -59,3 +59,14 @@ def test_lock_lets_no_earlier_replacement_erase_an_append(directory, second_dire
         writer.run_call("set_lock", descriptor, "flock", "EX")
         assert writer.run_call("close", descriptor) == "ESTALE"
     assert directory.read_remote("log") == b"earlier remote"
+
+
+@pytest.mark.parametrize("flags", [0, os.O_APPEND])
+def test_new_file_and_its_small_edit_have_a_hash(directory, flags):
+    for content in b"new", b"edit":
+        with open(os.open(directory / "file", os.O_WRONLY | os.O_CREAT | flags), "wb") as file:
+            file.write(content)
+        directory.write_remote("expected", directory.read_remote("file"))
+        paths = [f"{directory.remote_path}/{name}" for name in ("file", "expected")]
+        actual_hash, expected_hash = (directory.cluster.get_entry(it)["blake3"] for it in paths)
+        assert actual_hash == expected_hash

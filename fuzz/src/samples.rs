@@ -34,8 +34,8 @@ fn build_content(sequence: u64) -> Content {
     };
     Content {
         blobs: vec![BlobManifest { chunk_hashes, length: 100 }],
-        blake3: None,
         etag: Some("e".into()),
+        ..Content::default()
     }
 }
 

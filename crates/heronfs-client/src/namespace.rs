@@ -296,7 +296,7 @@ impl Client {
         }
     }
 
-    /// Returns whether the index is known to store command IDs and implicit commits. A write is safe
+    /// Returns whether the index is known to store command IDs, implicit commits and edits. A write is safe
     /// without them, so it does not wait long for the root index.
     pub(crate) async fn can_record_intent(&self) -> bool {
         let client = self.with_timeout(self.timeout().min(FEATURE_LEVEL_TIMEOUT));

@@ -44,7 +44,7 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// That of another whole file loses to the last commit, but an append or an edit must not be erased.
 pub(crate) fn can_replace(known: &Entry, current: &Entry) -> bool {
     let is_appended = known.size > 0 && current.extends(known);
-    let is_whole_file = current.blake3.is_some() || current.etag.is_some();
+    let is_whole_file = !current.is_edit && (current.blake3.is_some() || current.etag.is_some());
     match is_appended {
         true => current.size == known.size,
         false => is_whole_file || current.size == 0 || !current.is_file(),

@@ -60,7 +60,7 @@ impl Volume {
             let blobs = vec![BlobManifest { chunk_hashes, length: 4096 }];
             Ok(Mutation::Commit {
                 destination: build_file_path(blob_id.sequence)?.into(),
-                content: Content { blobs, blake3: Some(Hash([2; 32])), etag: None },
+                content: Content { blobs, blake3: Some(Hash([2; 32])), ..Content::default() },
                 attributes: Attributes::default(),
             })
         });

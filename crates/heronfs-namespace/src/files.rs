@@ -86,8 +86,11 @@ impl WritableState<'_> {
         attributes: &Attributes,
     ) -> Result<Entry> {
         let blobs = self.commit_blobs(owner, content)?;
-        let entry =
-            Entry { blake3: content.blake3, ..self.allocate_file(blobs, content.etag.clone()) };
+        let entry = Entry {
+            blake3: content.blake3,
+            is_edit: content.is_edit,
+            ..self.allocate_file(blobs, content.etag.clone())
+        };
         self.install_version(destination, entry, attributes)
     }
 
@@ -123,6 +126,7 @@ impl WritableState<'_> {
             version,
             created: self.header.wall_time,
             history: NodeHistory::Created,
+            is_edit: false,
             ..entry
         };
         self.install_version(destination, copy, attributes)

@@ -62,6 +62,7 @@ impl WritableState<'_> {
             size: slices.iter().map(|slice| slice.length).sum(),
             blobs: used.iter().map(|&index| blobs[index]).collect(),
             blake3: content.blake3,
+            is_edit: content.is_edit,
             etag: content.etag.clone(),
             ..self.allocate_entry(kind)
         };

@@ -28,9 +28,10 @@ pub struct StoredContent {
     pub etag: Option<String>,
     /// The permissions and the modification time that a regular local file had with this content.
     pub file_attributes: Attributes,
-    /// If not, it is the result of an append or an edit, and the version gets no whole-file hash.
-    /// Other writers so learn that a replacement would erase a change which was meant to join theirs.
+    /// If not, it is the result of an append or an edit; see [`Content::is_edit`].
     pub is_whole_file: bool,
+    /// The index is known to store [`Content::is_edit`].
+    can_record_edit: bool,
     blake3: Hash,
     /// An empty file has no blob.
     blob: Option<(StoredBlob, PendingBlob)>,
@@ -47,6 +48,7 @@ impl StoredContent {
             etag: None,
             file_attributes: Attributes::default(),
             is_whole_file: true,
+            can_record_edit: false,
             blake3: hash_content(&[]),
             blob: None,
             splice: None,
@@ -68,10 +70,16 @@ impl StoredContent {
         self.blake3
     }
 
+    /// Nothing is lost by the replacement of an empty file.
+    fn is_edit(&self) -> bool {
+        !self.is_whole_file && (self.blob.is_some() || self.splice.is_some())
+    }
+
     fn build_content(&self) -> Content {
         let blobs = self.blob.iter().map(|(blob, _)| blob.manifest.clone()).collect();
-        let blake3 = (self.is_whole_file || self.blob.is_none()).then_some(self.blake3);
-        Content { blobs, blake3, etag: self.etag.clone() }
+        let is_edit = self.is_edit();
+        let blake3 = (!is_edit || self.can_record_edit).then_some(self.blake3);
+        Content { blobs, blake3, etag: self.etag.clone(), is_edit: is_edit && self.can_record_edit }
     }
 
     /// Returns the mutation that commits this content as a version of `path`.
@@ -139,6 +147,7 @@ impl Client {
             _ => self.network().get_feature_level() >= FeatureLevel::LEVEL_3,
         };
         options.open_file.take_if(|_| !is_recorded);
+        content.can_record_edit = content.is_edit() && self.can_record_intent().await;
         let mutation = content.build_commit(path, options);
         self.prefetch_placement(&path.volume);
         extract_entry(self.commit_one(&path.volume, mutation, content).await)

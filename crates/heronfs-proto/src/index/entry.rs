@@ -145,6 +145,9 @@ pub struct Entry {
     /// When the mode of this directory last changed.
     #[serde(default, with = "Since::<3>")]
     pub mode_changed: Option<UnixTime>,
+    /// See [`super::Content::is_edit`].
+    #[serde(default, with = "Since::<3>")]
+    pub is_edit: bool,
 }
 
 impl Entry {
@@ -170,6 +173,7 @@ impl Entry {
             implicit_writer: None,
             superseded_since: None,
             mode_changed: None,
+            is_edit: false,
         }
     }
 

@@ -76,6 +76,10 @@ pub struct Content {
     pub blake3: Option<Hash>,
     /// The ETag, without quotes.
     pub etag: Option<String>,
+    /// It is the result of an append or an edit, which a concurrent replacement must not erase. Below
+    /// feature level 3, only the lack of `blake3` and `etag` shows that.
+    #[serde(default, with = "Since::<3>")]
+    pub is_edit: bool,
 }
 
 /// What [`Mutation::Remove`] may remove.

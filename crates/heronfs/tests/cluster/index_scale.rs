@@ -49,7 +49,7 @@ pub async fn create_batch(
         let blobs = vec![BlobManifest { chunk_hashes, length: 4 }];
         Mutation::Commit {
             destination: build_path(file_index).path.into(),
-            content: Content { blobs, blake3: Some(hash), etag: None },
+            content: Content { blobs, blake3: Some(hash), ..Content::default() },
             attributes: Attributes::default(),
         }
     });

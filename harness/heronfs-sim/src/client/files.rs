@@ -89,7 +89,7 @@ impl ClientIo {
             Some(Some(file)) => Condition::Version(file.version),
         };
         let destination = Destination { condition, ..path.path.clone().into() };
-        let content = Content { blobs: vec![blob.manifest], blake3: None, etag: None };
+        let content = Content { blobs: vec![blob.manifest], ..Content::default() };
         let attributes = Attributes::default();
         let mutation = match splice {
             Some(mut splice) => {
