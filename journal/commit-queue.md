@@ -112,3 +112,32 @@ The handler syncs checkpoints and waits for the queue. It commits no open file, 
 Each of these changes fails `closed_drafts_are_applied_once_and_in_order_and_checkpoints_are_recovered`: trusting an unsynced record in another boot, ignoring
 the recorded request, and omitting the sync of the request ID, of the data, of the checkpoint, of the directory after a record, or after its removal. The last
 survived until the model had refusals, since the record of an applied commit is harmless if it returns.
+
+## Attempts to break it
+
+These are by a model that wrote none of the queue. It checked what the clients were told against the final volume and the recovery files, with development builds on a loaded host.
+
+| run | faults | result |
+|---|---|---|
+| `python3 -m audit mounts`, 12 peers, 240 s | 40 | No violation; 24 closes of the jobs got `EIO`. |
+| Two mounts of one cache directory of 4 MiB, `--timeout 1s`, 250 s in all: a shared log, renames, markers, a counter under `flock` | 149 kills or stops, 47 outages, 49 full disks | No lost, repeated or reordered file in 8,875 successful closes and 80 with `EIO`. |
+| SQLite on both, with a shared rollback journal and in WAL mode, 300 s | 11 kills or stops, 61 outages, 16 full disks | Each database was intact, and had each acknowledged transaction. The WAL processes ended early; a later run showed `SIGBUS`, as in 0.2.0. |
+
+The random runs found no loss, and reading the code found these. Each has a test that failed.
+
+| loss | fix | rejected |
+|---|---|---|
+| On a full disk a commit had no record, and the mount after a kill removed its bytes. | The writes allocate the record. It costs one more `open` and `write` for each file; that was not measured. | A reserve file for each run, which serves only a fixed number of commits. |
+| An open file on a full disk never got a checkpoint. | It is committed, as at a full spool. | A second reserve for each draft: a checkpoint needs two copies. |
+| A conflict at the exit of a writer, or in the queue, let the marker pass. | The failure of a mapping's release became one mechanism for all three. | Only the file's directory: markers are often elsewhere, and an unrelated job can take the one error. Every later change: it fails the `rm` that frees the quota. |
+| `recovery store` appended twice: when it was repeated, beside another one, and for a commit with an unknown outcome. | It locks the file, and records and settles its request ID. The origin says whether the outcome is unknown. | |
+| A power cut after an append could leave only its checkpoint, which `recovery store` appends again. The simulation did not check that. | An append with a checkpoint syncs its record. | The same for every draft: the others have a condition, and can be large. |
+
+The session rule has a cost: after a refused job, an unrelated command in the same terminal and volume gets the one `EIO`. The tests share a session, so their fixtures take it.
+A recovery file from a full disk still lacks its origin, so `recovery store` needs its destination. Expired request IDs are still only simulated.
+
+The missing hash of the section on `O_TRUNC` took `blake3` from new files. At level 3 the field `is_edit` now carries that fact, and the absence of a hash remains the sign for earlier versions.
+Before `upgrade finalize`, each commit of an edit therefore asks the root index for the level.
+
+21 mutations of the daemon each failed the Python tests of the queue, of recovery, of implicit commits or of exited processes. Among them were: no wait of a marker or a lookup, no settling,
+an unconditional replay, the adoption of another user's or a running mount's commit, no sync, and always or never implicit.

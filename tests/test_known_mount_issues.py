@@ -3,6 +3,7 @@
 import errno
 import os
 import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack
@@ -154,3 +155,46 @@ def test_moved_directory_that_was_just_renamed_can_be_listed(directory, second_d
             result = run_local_call("listdir", directory / name)
             assert result in ([], "ESTALE")
             check_equal(result, [])
+
+
+@expect_failure(reason="the daemon cannot tell which programs ignore the error of `close`")
+def test_marker_fails_if_a_shell_has_ignored_a_conflict(directory):
+    directory.write_remote("result", b"old")
+    script = "{ echo new; read line; } 1<> result; mkdir done"
+    options = {"cwd": directory.path, "stdin": subprocess.PIPE}
+    with subprocess.Popen(["sh", "-c", script], **options) as shell:
+        wait_until(lambda: (directory / "result").stat().st_size == 4, "the write")
+        directory.write_remote("result", b"remote")
+        shell.communicate(b"\n")
+    assert directory.read_remote("result") == b"remote"
+    check_equal(directory.has_remote("done"), False)
+
+
+WAL_SOURCE = """
+import contextlib, sqlite3, sys
+database = sqlite3.connect(sys.argv[1], isolation_level=None)
+database.executescript("pragma journal_mode=wal; pragma synchronous=normal; create table t(x)")
+database.executescript("begin; insert into t values(1)")
+for statement in "commit", "select * from t":
+    input("next\\n")
+    with contextlib.suppress(sqlite3.Error):
+        database.execute(statement)
+"""
+
+
+@expect_failure(reason="a mapping whose commit has failed is revoked")
+def test_sqlite_in_wal_mode_survives_an_outage(tmp_path):
+    with (
+        start_cluster(tmp_path, 3) as cluster,
+        cluster.start_mount(tmp_path / "mount", "--timeout", "2s"),
+    ):
+        argv = [sys.executable, "-c", WAL_SOURCE, tmp_path / "mount/data/database"]
+        with subprocess.Popen(
+            argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0
+        ) as job:
+            assert job.stdout.readline()
+            with pause_processes(cluster.list_peer_process_ids()):
+                job.stdin.write(b"\n")
+                job.stdout.readline()
+            job.communicate(b"\n")
+    check_equal(job.returncode, 0)
