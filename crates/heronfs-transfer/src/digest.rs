@@ -45,9 +45,4 @@ impl BlockVerifier {
     pub fn digest(&self) -> &ChunkDigest {
         &self.digest
     }
-
-    /// Returns the digest.
-    pub fn into_digest(self) -> ChunkDigest {
-        self.digest
-    }
 }
