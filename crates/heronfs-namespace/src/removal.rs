@@ -125,7 +125,7 @@ impl WritableState<'_> {
         marker.created =
             directory.metadata.recorded().directory.marker_created.unwrap_or(directory.created);
         let retirement = self.build_retirement(location, RetirementCause::Removal);
-        self.retire_node(marker.into(), Retirement { is_marker: true, ..retirement })
+        self.retire_version(marker.into(), Retirement { is_marker: true, ..retirement })
     }
 
     /// Removes descendants, depth first, until the work budget is spent; always at least one entry.
@@ -166,7 +166,7 @@ impl WritableState<'_> {
         self.spend_work(1);
         *entry_count += 1;
         self.detach_entry(location, &node)?;
-        self.retire_node(
+        self.retire_version(
             node,
             Retirement { command_id, ..self.build_retirement(location, cause) },
         )?;

@@ -69,7 +69,7 @@ impl WritableState<'_> {
     }
 
     /// Retains `node`, a version or a directory that has lost its name.
-    pub fn retire_node(&mut self, node: Node, retirement: Retirement) -> Result<()> {
+    pub fn retire_version(&mut self, node: Node, retirement: Retirement) -> Result<()> {
         let is_directory = node.entry.is_directory();
         if self.header.retention.is_zero() || is_directory && self.rules == ReplayRules::FORMAT_2 {
             if self.rules >= ReplayRules::LEVEL_3 {
@@ -80,12 +80,12 @@ impl WritableState<'_> {
         let (version, clock) = (node.entry.version, self.header.clock);
         self.header.usage.retained_version_count += u64::from(!is_directory);
         self.put(keys::history_item(&retirement.path, &node.entry), &version)?;
-        self.put_retired_node(node, retirement)?;
+        self.put_retired_version(node, retirement)?;
         Ok(self.put(keys::retention_item(clock, version), &(clock, version))?)
     }
 
     /// Stores `node` under its version, where it stays readable.
-    pub fn put_retired_node(&mut self, mut node: Node, retirement: Retirement) -> Result<()> {
+    pub fn put_retired_version(&mut self, mut node: Node, retirement: Retirement) -> Result<()> {
         let sequence = if self.rules >= ReplayRules::LEVEL_2 { self.header.sequence } else { 0 };
         node.status = NodeStatus::Retired { retirement, sequence };
         Ok(self.put(keys::node(node.entry.version), &node)?)

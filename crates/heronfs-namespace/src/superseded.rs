@@ -39,7 +39,10 @@ impl WritableState<'_> {
             return self.destroy_version(&node.entry);
         }
         self.add_superseded_references(&node.entry, 1)?;
-        self.put_retired_node(node, self.build_retirement(location, RetirementCause::Replacement))?;
+        self.put_retired_version(
+            node,
+            self.build_retirement(location, RetirementCause::Replacement),
+        )?;
         self.put(keys::superseded_item(clock, version), &(clock, version))?;
         let limit_bytes = self.header.quota_bytes.unwrap_or(u64::MAX);
         for _ in 0..MAX_FORCED_EXPIRIES {

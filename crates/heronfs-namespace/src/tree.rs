@@ -192,7 +192,7 @@ impl WritableState<'_> {
         cause: RetirementCause,
     ) -> Result<()> {
         self.detach_entry(location, &node)?;
-        self.retire_node(node, self.build_retirement(location, cause))
+        self.retire_version(node, self.build_retirement(location, cause))
     }
 
     /// Removes `node` from `location` and from the usage. The caller retains or destroys it.
