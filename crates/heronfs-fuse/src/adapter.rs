@@ -20,7 +20,7 @@ use crate::draft::{Caller, WriteOrigin};
 use crate::inode_table::{Location, ROOT_INODE};
 use crate::interruption::ChangeTarget;
 use crate::lock_requests::LockArguments;
-use crate::lock_table::Holder;
+use crate::lock_table::LockOwnerId;
 use crate::operations::{Descriptor, RequestedName};
 use crate::replies::Reply;
 
@@ -394,7 +394,7 @@ impl Filesystem for Dispatcher {
         lock_type: LockType,
         reply: ReplyLock,
     ) {
-        let (file, holder) = (convert_handle(inode, handle), Holder::Record(owner.0));
+        let (file, holder) = (convert_handle(inode, handle), LockOwnerId::Record(owner.0));
         let lock = LockArguments { file, holder, range: start..=end, lock_type, process_id: 0 };
         self.test_lock(request, lock, reply);
     }
@@ -412,7 +412,7 @@ impl Filesystem for Dispatcher {
         is_blocking: bool,
         reply: ReplyEmpty,
     ) {
-        let (file, holder) = (convert_handle(inode, handle), Holder::Record(owner.0));
+        let (file, holder) = (convert_handle(inode, handle), LockOwnerId::Record(owner.0));
         let lock = LockArguments { file, holder, range: start..=end, lock_type, process_id };
         self.set_lock(request, lock, is_blocking, reply);
     }
@@ -429,8 +429,13 @@ impl Filesystem for Dispatcher {
         reply: ReplyEmpty,
     ) {
         let (file, range) = (convert_handle(inode, handle), 0..=i64::MAX.cast_unsigned());
-        let lock =
-            LockArguments { file, holder: Holder::Flock(owner.0), range, lock_type, process_id };
+        let lock = LockArguments {
+            file,
+            holder: LockOwnerId::Flock(owner.0),
+            range,
+            lock_type,
+            process_id,
+        };
         self.set_lock(request, lock, is_blocking, reply);
     }
 

@@ -6,13 +6,13 @@ use fuser::{LockType, ReplyEmpty, ReplyLock, Request};
 use heronfs_client::LockMode;
 
 use crate::dispatcher::Dispatcher;
-use crate::lock_table::{Holder, Lock};
+use crate::lock_table::{Lock, LockOwnerId};
 use crate::operations::Descriptor;
 
 /// The arguments of `FUSE_GETLK`, `FUSE_SETLK` and `FUSE_SETLKW`.
 pub(crate) struct LockArguments {
     pub file: Descriptor,
-    pub holder: Holder,
+    pub holder: LockOwnerId,
     pub range: RangeInclusive<u64>,
     pub lock_type: LockType,
     pub process_id: u32,

@@ -30,14 +30,14 @@ impl From<&NodeLock> for LockTarget {
 
 /// The kernel's lock owner. Owners of different variants never conflict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) enum Holder {
+pub(crate) enum LockOwnerId {
     /// The open file description of an `flock`.
     Flock(u64),
     /// The descriptor table of a POSIX lock, or the open file description of an OFD lock.
     Record(u64),
 }
 
-impl Holder {
+impl LockOwnerId {
     pub(crate) fn is_record(self) -> bool {
         matches!(self, Self::Record(_))
     }
@@ -46,7 +46,7 @@ impl Holder {
 /// A lock that is held or requested.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Lock {
-    pub holder: Holder,
+    pub holder: LockOwnerId,
     pub range: Range<u64>,
     /// `Shared` or `Exclusive`.
     pub mode: LockMode,
@@ -60,10 +60,10 @@ pub(crate) struct Lock {
 ///
 /// A file that another client has replaced can be open as two inodes. SQLite keeps the connections of a
 /// process apart by `st_ino`, so locks through different inodes must conflict, and end separately.
-pub(crate) type HolderKey = (Holder, u64);
+pub(crate) type LockOwnerKey = (LockOwnerId, u64);
 
 impl Lock {
-    pub(crate) fn get_key(&self) -> HolderKey {
+    pub(crate) fn get_key(&self) -> LockOwnerKey {
         (self.holder, self.inode_number)
     }
 }
@@ -90,7 +90,7 @@ struct HeldRanges {
 #[derive(Default)]
 pub(crate) struct LockTable {
     /// The holders of each file, oldest first. No map is empty.
-    files: HashMap<LockTarget, IndexMap<HolderKey, HeldRanges>>,
+    files: HashMap<LockTarget, IndexMap<LockOwnerKey, HeldRanges>>,
     /// By a unique number.
     pub waiters: HashMap<u64, Waiter>,
 }
@@ -100,7 +100,7 @@ impl LockTable {
         self.files.is_empty()
     }
 
-    pub(crate) fn has_lock(&self, target: &LockTarget, key: HolderKey) -> bool {
+    pub(crate) fn has_lock(&self, target: &LockTarget, key: LockOwnerKey) -> bool {
         self.files.get(target).is_some_and(|holders| holders.contains_key(&key))
     }
 
@@ -118,7 +118,7 @@ impl LockTable {
     fn iter_holders<'a>(
         &'a self,
         target: &LockTarget,
-    ) -> impl Iterator<Item = (&'a HolderKey, &'a HeldRanges)> + use<'a> {
+    ) -> impl Iterator<Item = (&'a LockOwnerKey, &'a HeldRanges)> + use<'a> {
         self.files.get(target).into_iter().flatten()
     }
 
@@ -178,7 +178,7 @@ impl LockTable {
     pub(crate) fn list_blocked_files(
         &self,
         target: &LockTarget,
-        holder: Holder,
+        holder: LockOwnerId,
     ) -> Vec<(LockTarget, bool)> {
         let (mut blocked, mut pending) = (BTreeSet::from([holder]), vec![holder]);
         while let Some(holder) = pending.pop() {

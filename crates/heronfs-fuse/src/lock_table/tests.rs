@@ -7,7 +7,7 @@ use super::*;
 
 const FILE: LockTarget = LockTarget::Inode(0);
 
-fn build_lock(holder: Holder, range: Range<u64>, mode: LockMode) -> Lock {
+fn build_lock(holder: LockOwnerId, range: Range<u64>, mode: LockMode) -> Lock {
     Lock { holder, range, mode, inode_number: 1, handle_id: 1, process_id: 1 }
 }
 
@@ -20,9 +20,9 @@ proptest! {
     fn table_agrees_with_a_model_of_single_bytes(
         steps in prop::collection::vec((any::<bool>(), 0..3u64, 0..8u64, 1..5u64, 0..3usize), 0..60)
     ) {
-        let (mut table, mut model) = (LockTable::default(), BTreeMap::<(Holder, u64), _>::new());
+        let (mut table, mut model) = (LockTable::default(), BTreeMap::<(LockOwnerId, u64), _>::new());
         for (is_record, owner, start, length, action) in steps {
-            let holder = if is_record { Holder::Record(owner) } else { Holder::Flock(owner) };
+            let holder = if is_record { LockOwnerId::Record(owner) } else { LockOwnerId::Flock(owner) };
             let range = start..start + length;
             if let Some(&mode) = [Shared, Exclusive].get(action) {
                 let has_conflict = model.iter().any(|(&(other, offset), &held)| {
@@ -50,8 +50,8 @@ proptest! {
 
 #[test]
 fn conflict_has_the_merged_or_split_range() {
-    let (mut table, holder) = (LockTable::default(), Holder::Record(1));
-    let request = build_lock(Holder::Record(2), 15..16, Exclusive);
+    let (mut table, holder) = (LockTable::default(), LockOwnerId::Record(1));
+    let request = build_lock(LockOwnerId::Record(2), 15..16, Exclusive);
     table.insert_lock(&FILE, &build_lock(holder, 0..10, Shared));
     table.insert_lock(&FILE, &build_lock(holder, 10..20, Shared));
     assert_eq!(table.find_conflict(&FILE, &request), Some(build_lock(holder, 0..20, Shared)));
@@ -61,7 +61,7 @@ fn conflict_has_the_merged_or_split_range() {
 
 #[test]
 fn only_a_cycle_of_record_locks_is_a_deadlock() {
-    for build_holder in [Holder::Record, Holder::Flock] {
+    for build_holder in [LockOwnerId::Record, LockOwnerId::Flock] {
         let mut table = LockTable::default();
         let locks = [0, 1, 2].map(|owner| build_lock(build_holder(owner), WHOLE_FILE, Exclusive));
         for (number, lock) in (0..).zip(&locks) {
@@ -77,7 +77,7 @@ fn only_a_cycle_of_record_locks_is_a_deadlock() {
 
 #[test]
 fn upgrading_waiter_raises_the_required_mode_of_its_file() {
-    let (mut table, holder) = (LockTable::default(), Holder::Record(1));
+    let (mut table, holder) = (LockTable::default(), LockOwnerId::Record(1));
     for target in [FILE, LockTarget::Inode(1)] {
         table.insert_lock(&target, &build_lock(holder, 0..1, Shared));
     }
@@ -90,7 +90,8 @@ fn upgrading_waiter_raises_the_required_mode_of_its_file() {
 #[test]
 fn lost_lock_excludes_local_processes_and_requires_no_index_lock() {
     let mut table = LockTable::default();
-    let [held, requested] = [1, 2].map(|id| build_lock(Holder::Flock(id), WHOLE_FILE, Exclusive));
+    let [held, requested] =
+        [1, 2].map(|id| build_lock(LockOwnerId::Flock(id), WHOLE_FILE, Exclusive));
     table.insert_lock(&FILE, &held);
     table.mark_lost(&FILE);
     assert_eq!(table.find_conflict(&FILE, &requested), Some(held));

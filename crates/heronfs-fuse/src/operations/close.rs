@@ -10,7 +10,7 @@ use super::{Descriptor, FileSystem};
 use crate::draft::Caller;
 use crate::errno::Result;
 use crate::inode::{Inode, InodeState};
-use crate::lock_table::Holder;
+use crate::lock_table::LockOwnerId;
 use crate::processes::{Opener, get_session_id, is_exiting};
 
 /// Returns whether a `close` of `handle_id` by `caller` must acknowledge writes.
@@ -50,7 +50,7 @@ impl FileSystem {
         let inode = self.get_inode(inode_number)?;
         let caller = Caller { thread_id, lock_owner: Some(lock_owner) };
         let commit = self.commit_at_close(&inode, handle_id, caller);
-        let release = self.release_record_locks(&inode, Holder::Record(lock_owner.0), commit);
+        let release = self.release_record_locks(&inode, LockOwnerId::Record(lock_owner.0), commit);
         let result =
             self.write_back_during_flush(&inode, handle_id, caller.thread_id, release).await;
         self.record_flush(&inode, handle_id, thread_id);

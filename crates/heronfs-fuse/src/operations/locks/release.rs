@@ -10,7 +10,7 @@ use heronfs_proto::index::IndexError;
 use super::{FileReference, FileSystem, get_lock_target};
 use crate::errno::{Result, translate_error};
 use crate::inode::Inode;
-use crate::lock_table::{Holder, Lock, WHOLE_FILE};
+use crate::lock_table::{Lock, LockOwnerId, WHOLE_FILE};
 use crate::queue::is_outage;
 
 /// A release that the index has not confirmed is repeated at this interval.
@@ -26,7 +26,7 @@ impl FileSystem {
     pub(crate) async fn unlock_range(
         self: &Arc<Self>,
         inode_number: u64,
-        holder: Holder,
+        holder: LockOwnerId,
         range: Range<u64>,
     ) -> Result<()> {
         let inode = self.get_inode(inode_number)?;
@@ -56,7 +56,7 @@ impl FileSystem {
     pub(in crate::operations) async fn release_record_locks(
         self: &Arc<Self>,
         inode: &Inode,
-        holder: Holder,
+        holder: LockOwnerId,
         commit: impl Future<Output = Result<()>>,
     ) -> Result<()> {
         let reference =
