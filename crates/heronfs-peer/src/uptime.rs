@@ -52,7 +52,7 @@ impl UptimeHistory {
 
     /// Returns the uptime of the worst hour of the day, in percent. A peer that has not observed a
     /// whole day gets at most 50, because its night may still come.
-    pub fn get_stability(&self) -> u8 {
+    pub fn get_min_hourly_uptime_percent(&self) -> u8 {
         let mut totals = [(0, 0); HOURS_PER_DAY];
         for (seconds, hour) in self.up_seconds.iter().zip(self.start_time / HOUR_SECONDS..) {
             let (up_total, observed_total) = &mut totals[hour as usize % HOURS_PER_DAY];
@@ -79,38 +79,44 @@ mod tests {
     const START: u64 = 1_800_001_234;
     const DAY: u64 = 24 * HOUR_SECONDS;
 
-    fn measure_stability(duration: u64, is_up: impl Fn(u64) -> bool) -> u8 {
+    fn measure_min_hourly_uptime_percent(duration: u64, is_up: impl Fn(u64) -> bool) -> u8 {
         let mut history = UptimeHistory::new(START);
         for offset in (60..=duration).step_by(60).filter(|offset| is_up(*offset)) {
             history.record_uptime(START + offset, 60);
         }
-        history.get_stability()
+        history.get_min_hourly_uptime_percent()
     }
 
     #[test]
     fn peer_that_stays_on_is_stable_after_one_day() {
-        assert_eq!(measure_stability(DAY / 2, |_| true), 50);
-        assert_eq!(measure_stability(DAY, |_| true), 100);
-        assert_eq!(measure_stability(30 * DAY, |_| true), 100);
+        assert_eq!(measure_min_hourly_uptime_percent(DAY / 2, |_| true), 50);
+        assert_eq!(measure_min_hourly_uptime_percent(DAY, |_| true), 100);
+        assert_eq!(measure_min_hourly_uptime_percent(30 * DAY, |_| true), 100);
     }
 
     #[test]
     fn peer_that_is_off_each_night_has_no_stability() {
-        assert_eq!(measure_stability(9 * DAY, |offset| offset % DAY < 20 * HOUR_SECONDS), 0);
+        assert_eq!(
+            measure_min_hourly_uptime_percent(9 * DAY, |offset| offset % DAY < 20 * HOUR_SECONDS),
+            0
+        );
     }
 
     #[test]
     fn one_night_off_costs_a_seventh_and_is_forgotten_after_a_week() {
         let is_up = |offset| !(5 * DAY..5 * DAY + 8 * HOUR_SECONDS).contains(&offset);
-        assert!((83..=86).contains(&measure_stability(9 * DAY, is_up)));
-        assert_eq!(measure_stability(13 * DAY, is_up), 100);
+        assert!((83..=86).contains(&measure_min_hourly_uptime_percent(9 * DAY, is_up)));
+        assert_eq!(measure_min_hourly_uptime_percent(13 * DAY, is_up), 100);
     }
 
     #[test]
     fn clock_steps_keep_the_history_bounded() {
         let mut history = UptimeHistory::new(START);
         history.record_uptime(START + 10_000 * DAY, 60);
-        assert_eq!((history.up_seconds.len(), history.get_stability()), (HISTORY_HOURS, 0));
+        assert_eq!(
+            (history.up_seconds.len(), history.get_min_hourly_uptime_percent()),
+            (HISTORY_HOURS, 0)
+        );
         history.record_uptime(5, 60);
         assert_eq!(history, UptimeHistory::new(5));
     }

@@ -323,7 +323,7 @@ fn small_change_in_used_space_is_announced_late_and_a_threshold_at_once() {
             address,
             used_bytes,
             capacity_bytes: 10_000,
-            stability: 0,
+            min_hourly_uptime_percent: 0,
             is_link_busy: false,
             is_downlink_busy: false,
         };
@@ -352,7 +352,7 @@ fn new_address_reaches_the_index_and_the_voter_records_of_neighbors() {
         address,
         used_bytes,
         capacity_bytes,
-        stability: 0,
+        min_hourly_uptime_percent: 0,
         is_link_busy: false,
         is_downlink_busy: false,
     };
@@ -425,7 +425,7 @@ fn first_address_is_not_the_loopback_address_of_a_host_without_one() {
             address,
             used_bytes: 0,
             capacity_bytes: u64::MAX,
-            stability: 0,
+            min_hourly_uptime_percent: 0,
             is_link_busy: false,
             is_downlink_busy: false,
         };

@@ -29,7 +29,7 @@ pub struct PeerInfo {
     /// The bytes that its chunks may occupy.
     pub capacity_bytes: u64,
     /// Its self-measured overnight uptime, in percent.
-    pub stability: u8,
+    pub min_hourly_uptime_percent: u8,
     /// Its host's network link is busy.
     pub link_busy: bool,
     /// Its neighbors cannot open a connection to its advertised address.
@@ -56,7 +56,7 @@ impl PeerInfo {
             retiring: false,
             used_bytes: 0,
             capacity_bytes: u64::MAX,
-            stability: 0,
+            min_hourly_uptime_percent: 0,
             link_busy: false,
             unreachable: false,
             disk_failed: false,

@@ -78,7 +78,7 @@ pub struct PeerSettings {
     /// The disk space that chunks may use.
     pub capacity_bytes: u64,
     /// The overnight uptime in percent.
-    pub stability: u8,
+    pub min_hourly_uptime_percent: u8,
     /// Foreground traffic uses much of the link in any direction, and in the receiving one.
     pub busy_flags: [bool; 2],
 }
@@ -88,7 +88,7 @@ impl Default for PeerSettings {
         Self {
             zone: String::new(),
             capacity_bytes: 1 << 40,
-            stability: 100,
+            min_hourly_uptime_percent: 100,
             busy_flags: [false; 2],
         }
     }

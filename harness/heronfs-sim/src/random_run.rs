@@ -173,9 +173,13 @@ fn start_cluster(seed: u64, is_mild: bool) -> Simulation {
     };
     let zone_count = random.random_range(1..5);
     for index in 0..peer_count {
-        let (zone, stability) =
+        let (zone, min_hourly_uptime_percent) =
             (format!("zone{}", index % zone_count), if random.random_bool(0.7) { 100 } else { 20 });
-        simulation.add_peer(PeerSettings { zone, stability, ..PeerSettings::default() });
+        simulation.add_peer(PeerSettings {
+            zone,
+            min_hourly_uptime_percent,
+            ..PeerSettings::default()
+        });
     }
     simulation.list_peers().into_iter().for_each(|host_id| simulation.start_peer(host_id));
     simulation.advance_time(Duration::from_secs(4));

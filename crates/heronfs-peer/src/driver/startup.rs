@@ -80,9 +80,9 @@ impl Resources {
         bound_address: SocketAddr,
         seeds: &[SocketAddr],
     ) -> HostState {
-        let (remotes, stability) = self.state.update_state(|state| {
+        let (remotes, min_hourly_uptime_percent) = self.state.update_state(|state| {
             state.uptime.record_uptime(get_unix_seconds(), 0);
-            (state.list_remote_addresses(seeds), state.uptime.get_stability())
+            (state.list_remote_addresses(seeds), state.uptime.get_min_hourly_uptime_percent())
         });
         // The host monitor corrects the address once the network and name resolution work.
         let resolved_address = config.advertised_address.as_ref().and_then(|name| {
@@ -102,7 +102,7 @@ impl Resources {
             address,
             used_bytes,
             capacity_bytes,
-            stability,
+            min_hourly_uptime_percent,
             is_link_busy: false,
             is_downlink_busy: false,
         }
@@ -123,7 +123,7 @@ impl Resources {
             retiring: state.is_retiring,
             used_bytes: host.used_bytes,
             capacity_bytes: host.capacity_bytes,
-            stability: host.stability,
+            min_hourly_uptime_percent: host.min_hourly_uptime_percent,
             ..defaults
         };
         let mut replica =

@@ -46,7 +46,7 @@ pub struct HostState {
     /// The disk space that chunks may use.
     pub capacity_bytes: u64,
     /// The overnight uptime in percent.
-    pub stability: u8,
+    pub min_hourly_uptime_percent: u8,
     /// Foreground traffic uses much of the link.
     pub is_link_busy: bool,
     /// `is_link_busy` holds for the receiving direction.

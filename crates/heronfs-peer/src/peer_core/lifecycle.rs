@@ -55,7 +55,7 @@ impl PeerCore {
                 != PeerClass::from_usage(local.used_bytes, local.capacity_bytes)
             || host.is_link_busy != local.link_busy
             || host.is_downlink_busy != local.downlink_busy
-            || host.stability != local.stability
+            || host.min_hourly_uptime_percent != local.min_hourly_uptime_percent
             || host.capacity_bytes.abs_diff(local.capacity_bytes) > tolerance
             || host.used_bytes.abs_diff(local.used_bytes)
                 > if is_usage_due { 0 } else { tolerance };
@@ -67,7 +67,7 @@ impl PeerCore {
             local.contact.address = host.address;
             local.used_bytes = host.used_bytes;
             local.capacity_bytes = host.capacity_bytes;
-            local.stability = host.stability;
+            local.min_hourly_uptime_percent = host.min_hourly_uptime_percent;
             local.link_busy = host.is_link_busy;
             local.downlink_busy = host.is_downlink_busy;
         });

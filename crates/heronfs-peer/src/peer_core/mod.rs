@@ -95,7 +95,7 @@ impl PeerCore {
                 address: local.contact.address,
                 used_bytes: local.used_bytes,
                 capacity_bytes: local.capacity_bytes,
-                stability: local.stability,
+                min_hourly_uptime_percent: local.min_hourly_uptime_percent,
                 is_link_busy: local.link_busy,
                 is_downlink_busy: local.downlink_busy,
             },

@@ -19,7 +19,7 @@ fn summarize_peer(peer: &PeerInfo) -> PeerSummary {
         zone: peer.zone.clone(),
         used_bytes: peer.used_bytes,
         capacity_bytes: peer.capacity_bytes,
-        is_stable: peer.stability >= STABLE_UPTIME_PERCENT,
+        is_stable: peer.min_hourly_uptime_percent >= STABLE_UPTIME_PERCENT,
         is_link_busy: peer.link_busy,
         is_leaving: peer.leaving,
         is_retiring: peer.retiring,

@@ -11,7 +11,7 @@ use crate::{Contact, Incarnation, PeerId, RingKey};
 /// Voters preferably are among this many peers on each side of the key, so that they stay in its swarm.
 const CANDIDATE_COUNT_PER_SIDE: usize = 8;
 /// Stabilities, in percent, rank equally within steps of this size.
-const STABILITY_STEP: u8 = 25;
+const UPTIME_PERCENT_STEP: u8 = 25;
 
 /// How well a peer complements the other voters. The least rank is the best.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -21,7 +21,7 @@ pub struct VoterRank {
     pub shared_counts: (usize, usize),
     /// It is so far from the key that a few joins would move it out of the swarm.
     is_near_swarm_end: bool,
-    stability: Reverse<u8>,
+    min_hourly_uptime_percent: Reverse<u8>,
     /// Its disk is known to be slow or full.
     pub is_slow: bool,
     zone_voter_count: usize,
@@ -46,7 +46,9 @@ impl VoterRank {
             shared_counts: (host_voter_count, zone_voter_count.saturating_sub(1)),
             is_near_swarm_end: index >= CANDIDATE_COUNT_PER_SIDE
                 && index + CANDIDATE_COUNT_PER_SIDE < swarm.len(),
-            stability: Reverse(peer.stability.min(99) / STABILITY_STEP),
+            min_hourly_uptime_percent: Reverse(
+                peer.min_hourly_uptime_percent.min(99) / UPTIME_PERCENT_STEP,
+            ),
             is_slow: false,
             zone_voter_count,
             distance: key.distance_to(peer.peer_id().ring_key()),
@@ -67,7 +69,7 @@ pub fn rank_founders(
             host_id: BuildHasherDefault::<DefaultHasher>::new().hash_one(address),
             leaving: summary.is_leaving,
             retiring: summary.is_retiring,
-            stability: if summary.is_stable { 100 } else { 0 },
+            min_hourly_uptime_percent: if summary.is_stable { 100 } else { 0 },
             ..PeerInfo::new(summary.contact, Incarnation(0))
         })
     };

@@ -4,7 +4,7 @@ use heronfs_proto::ring::PeerInfo;
 use heronfs_proto::{CHUNKS_PER_SEGMENT, ChunkSize, Contact, PeerId, RingKey};
 use heronfs_ring::SWARM_PEERS_PER_SIDE;
 
-/// A peer whose `stability` is at least this is stable: it was on for most of the recent nights. A
+/// A peer whose `min_hourly_uptime_percent` is at least this is stable: it was on for most of the recent nights. A
 /// higher value concentrates copies on the few peers that were lucky (`journal/replica-policies.md`).
 pub const STABLE_UPTIME_PERCENT: u8 = 55;
 /// Stable peers come first until this many hold a copy, so that the loss of one needs no repair.
@@ -171,7 +171,7 @@ impl<'a> Ranking<'a> {
 
     /// Counts an existing copy against the candidates added so far.
     pub fn count_copy(&mut self, holder: &PeerInfo) {
-        self.stable_count += usize::from(holder.stability >= STABLE_UPTIME_PERCENT);
+        self.stable_count += usize::from(holder.min_hourly_uptime_percent >= STABLE_UPTIME_PERCENT);
         for candidate in &mut self.candidates {
             let is_same_host = candidate.peer.host_id == holder.host_id;
             let is_same_zone = !holder.zone.is_empty() && candidate.peer.zone == holder.zone;
@@ -191,7 +191,8 @@ impl<'a> Iterator for Ranking<'a> {
         let (position, _) = self.candidates.iter().enumerate().min_by_key(|(_, candidate)| {
             let Candidate { peer, tier, host_copy_count, zone_copy_count, link_load, score } =
                 candidate;
-            let is_unstable = needs_stable && peer.stability < STABLE_UPTIME_PERCENT;
+            let is_unstable =
+                needs_stable && peer.min_hourly_uptime_percent < STABLE_UPTIME_PERCENT;
             // A second copy in a zone costs less than a transfer at the floor of storm control.
             let zone_and_link = (zone_copy_count.saturating_sub(1), link_load, zone_copy_count);
             (tier, host_copy_count, zone_and_link, is_unstable, score)

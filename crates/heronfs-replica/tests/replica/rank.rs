@@ -36,8 +36,9 @@ fn copies_spread_evenly_over_two_zones_of_one_host() {
 
 #[test]
 fn four_copies_go_to_stable_peers_and_the_others_anywhere() {
-    let placements =
-        place_segments(|index, info| info.stability = if index < 5 { 100 } else { 20 });
+    let placements = place_segments(|index, info| {
+        info.min_hourly_uptime_percent = if index < 5 { 100 } else { 20 }
+    });
     let stable_counts: Vec<_> = placements.iter().map(|holders| count_below(holders, 5)).collect();
     assert_eq!(stable_counts.iter().min(), Some(&4));
     assert!(stable_counts.iter().sum::<usize>() < 9 * 500 / 2);

@@ -55,12 +55,12 @@ pub struct Campus {
 }
 
 impl Campus {
-    /// Places the data, starts the peers and lets the ring form. `get_stability` gives the stability
+    /// Places the data, starts the peers and lets the ring form. `get_min_hourly_uptime_percent` gives the uptime
     /// that each peer had when the data was written.
     pub fn start(
         options: &CampusOptions,
         mut config: SimulationConfig,
-        get_stability: impl Fn(HostId) -> u8,
+        get_min_hourly_uptime_percent: impl Fn(HostId) -> u8,
     ) -> Self {
         config.parameters.target_copies = options.copies;
         config.hardware = Profile {
@@ -85,12 +85,22 @@ impl Campus {
         let stored_bytes =
             dataset.count_chunks() * ChunkSize::DEFAULT.bytes() * u64::from(options.copies);
         let add_peer = |index| {
-            let settings =
-                build_settings(options, stored_bytes, index, get_stability(HostId(index)));
+            let settings = build_settings(
+                options,
+                stored_bytes,
+                index,
+                get_min_hourly_uptime_percent(HostId(index)),
+            );
             let host_id = simulation.add_peer(settings.clone());
-            let PeerSettings { zone, capacity_bytes, stability, .. } = settings;
+            let PeerSettings { zone, capacity_bytes, min_hourly_uptime_percent, .. } = settings;
             let info = PeerInfo::new(simulation.get_contact(host_id), Incarnation(0));
-            PeerInfo { zone, capacity_bytes, stability, host_id: index as u64, ..info }
+            PeerInfo {
+                zone,
+                capacity_bytes,
+                min_hourly_uptime_percent,
+                host_id: index as u64,
+                ..info
+            }
         };
         let mut peers: Vec<_> = (0..peer_count).map(add_peer).collect();
         peers.sort_by_key(PeerInfo::peer_id);
@@ -270,7 +280,7 @@ fn build_settings(
     options: &CampusOptions,
     stored_bytes: u64,
     index: usize,
-    stability: u8,
+    min_hourly_uptime_percent: u8,
 ) -> PeerSettings {
     let mean_bytes = stored_bytes as f64 / f64::from(options.peers);
     // Each building has all three sizes, unless the number of buildings is a multiple of 3.
@@ -283,7 +293,7 @@ fn build_settings(
     PeerSettings {
         zone: zone.unwrap_or_default(),
         capacity_bytes: capacity_bytes as u64,
-        stability,
+        min_hourly_uptime_percent,
         busy_flags: [false; 2],
     }
 }

@@ -14,7 +14,7 @@ use crate::{HostId, SimulationConfig};
 
 /// A laptop is present, and then absent, for a time in this range.
 const PHASE_DURATION: Range<Duration> = Duration::from_secs(120)..Duration::from_secs(480);
-const LAPTOP_STABILITY: u8 = 20;
+const LAPTOP_UPTIME_PERCENT: u8 = 20;
 const HOUR: Duration = Duration::from_secs(3600);
 
 /// The data was written before any stability was known, so it starts on laptops too. If it was
@@ -28,9 +28,9 @@ pub fn run_day(options: &CampusOptions, day: &DayOptions, seed: u64) -> Report {
     let start_time = campus.simulation.now();
     let mut schedule = BTreeSet::new();
     for host_id in laptop_ids {
-        campus
-            .simulation
-            .update_settings(host_id, |settings| settings.stability = LAPTOP_STABILITY);
+        campus.simulation.update_settings(host_id, |settings| {
+            settings.min_hourly_uptime_percent = LAPTOP_UPTIME_PERCENT
+        });
         schedule.insert((
             start_time + campus.simulation.draw_duration(Duration::ZERO..PHASE_DURATION.end),
             host_id,

@@ -35,13 +35,13 @@ fn get_absence_probability(night: &NightOptions, host_id: HostId) -> f64 {
 
 /// Returns the stability that each peer measured over the past week.
 fn draw_stabilities(night: &NightOptions, peer_count: usize, random: &mut ChaCha8Rng) -> Vec<u8> {
-    let draw_stability = |index| {
+    let draw_min_hourly_uptime_percent = |index| {
         let probability = get_absence_probability(night, HostId(index));
         let up_count =
             (0..HISTORY_NIGHT_COUNT).filter(|_| !random.random_bool(probability)).count();
         (up_count as u32 * 100 / HISTORY_NIGHT_COUNT) as u8
     };
-    (0..peer_count).map(draw_stability).collect()
+    (0..peer_count).map(draw_min_hourly_uptime_percent).collect()
 }
 
 fn select_departures(

@@ -174,12 +174,15 @@ fn start_campus(
 ) -> (Campus, Volumes) {
     let empty_history = Habit::create_empty_history();
     let mut campus = Campus::start(options, config, |HostId(index)| {
-        if outage.day_one { &empty_history } else { &habits[index].history }.get_stability()
+        if outage.day_one { &empty_history } else { &habits[index].history }
+            .get_min_hourly_uptime_percent()
     });
     let volumes = Volumes::start(&mut campus, outage.volumes);
     for (host_id, habit) in (0..).map(HostId).zip(habits) {
-        let stability = habit.history.get_stability();
-        campus.simulation.update_settings(host_id, |settings| settings.stability = stability);
+        let min_hourly_uptime_percent = habit.history.get_min_hourly_uptime_percent();
+        campus.simulation.update_settings(host_id, |settings| {
+            settings.min_hourly_uptime_percent = min_hourly_uptime_percent
+        });
     }
     (campus, volumes)
 }

@@ -64,7 +64,12 @@ impl Simulation {
         }
         tracing::info!(time = ?self.now, host = host_id.0, "start");
         let HostState {
-            used_bytes, capacity_bytes, stability, is_link_busy, is_downlink_busy, ..
+            used_bytes,
+            capacity_bytes,
+            min_hourly_uptime_percent,
+            is_link_busy,
+            is_downlink_busy,
+            ..
         } = self.measure_host(host_id);
         let host = &mut self.hosts[host_id.0];
         let content = &host.disk.content;
@@ -74,7 +79,7 @@ impl Simulation {
             retiring: content.is_retiring,
             used_bytes,
             capacity_bytes,
-            stability,
+            min_hourly_uptime_percent,
             link_busy: is_link_busy,
             downlink_busy: is_downlink_busy,
             ..PeerInfo::new(host.contact, Incarnation(self.random.random()))
@@ -162,7 +167,7 @@ impl Simulation {
             } else {
                 host.settings.capacity_bytes
             },
-            stability: host.settings.stability,
+            min_hourly_uptime_percent: host.settings.min_hourly_uptime_percent,
             is_link_busy: host.settings.busy_flags[0],
             is_downlink_busy: host.settings.busy_flags[1],
         }
