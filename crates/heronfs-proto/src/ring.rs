@@ -28,7 +28,7 @@ pub struct PeerInfo {
     pub used_bytes: u64,
     /// The bytes that its chunks may occupy.
     pub capacity_bytes: u64,
-    /// Its self-measured overnight uptime, in percent.
+    /// Its self-measured uptime in the worst hour of the day.
     pub min_hourly_uptime_percent: u8,
     /// Its host's network link is busy.
     pub link_busy: bool,
@@ -44,7 +44,7 @@ pub struct PeerInfo {
 }
 
 impl PeerInfo {
-    /// Returns a peer with no zone, a host of its own, unlimited capacity and unknown stability.
+    /// Returns a peer with no zone, a host of its own, unlimited capacity and unknown uptime.
     pub fn new(contact: Contact, incarnation: Incarnation) -> Self {
         Self {
             contact,

@@ -10,7 +10,7 @@ use crate::{Contact, Incarnation, PeerId, RingKey};
 
 /// Voters preferably are among this many peers on each side of the key, so that they stay in its swarm.
 const CANDIDATE_COUNT_PER_SIDE: usize = 8;
-/// Stabilities, in percent, rank equally within steps of this size.
+/// Uptimes, in percent, rank equally within steps of this size.
 const UPTIME_PERCENT_STEP: u8 = 25;
 
 /// How well a peer complements the other voters. The least rank is the best.

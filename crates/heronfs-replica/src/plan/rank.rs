@@ -4,7 +4,7 @@ use heronfs_proto::ring::PeerInfo;
 use heronfs_proto::{CHUNKS_PER_SEGMENT, ChunkSize, Contact, PeerId, RingKey};
 use heronfs_ring::SWARM_PEERS_PER_SIDE;
 
-/// A peer whose `min_hourly_uptime_percent` is at least this is stable: it was on for most of the recent nights. A
+/// A peer with this uptime in every hour is stable: it was on for most of the recent nights. A
 /// higher value concentrates copies on the few peers that were lucky (`journal/replica-policies.md`).
 pub const STABLE_UPTIME_PERCENT: u8 = 55;
 /// Stable peers come first until this many hold a copy, so that the loss of one needs no repair.
@@ -101,7 +101,7 @@ impl From<&PeerInfo> for PeerClass {
 }
 
 /// Yields candidates best first: by tier, then by the copies already on their host and in their
-/// zone, then by link load, stability and score. Each one that it yields counts as a holder.
+/// zone, then by link load, uptime and score. Each one that it yields counts as a holder.
 pub(crate) struct Ranking<'a> {
     key: RingKey,
     candidates: Vec<Candidate<'a>>,

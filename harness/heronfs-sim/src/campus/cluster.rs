@@ -55,8 +55,8 @@ pub struct Campus {
 }
 
 impl Campus {
-    /// Places the data, starts the peers and lets the ring form. `get_min_hourly_uptime_percent` gives the uptime
-    /// that each peer had when the data was written.
+    /// Places the data, starts the peers and lets the ring form.
+    /// `get_min_hourly_uptime_percent` gives the uptime that each peer had when the data was written.
     pub fn start(
         options: &CampusOptions,
         mut config: SimulationConfig,

@@ -17,7 +17,7 @@ const PHASE_DURATION: Range<Duration> = Duration::from_secs(120)..Duration::from
 const LAPTOP_UPTIME_PERCENT: u8 = 20;
 const HOUR: Duration = Duration::from_secs(3600);
 
-/// The data was written before any stability was known, so it starts on laptops too. If it was
+/// The data was written before any uptime was known, so it starts on laptops too. If it was
 /// known, each chunk would have 4 copies on stable peers, and nothing would ever be repaired.
 pub fn run_day(options: &CampusOptions, day: &DayOptions, seed: u64) -> Report {
     let mut campus = Campus::start(options, SimulationConfig::new(seed), |_| 100);

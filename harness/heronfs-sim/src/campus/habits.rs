@@ -141,21 +141,17 @@ mod tests {
     #[test]
     fn product_measures_the_nights_of_each_class() {
         let habits = draw_habits();
-        for (class, expected_min_hourly_uptime_percent) in [
+        for (class, expected_percent) in [
             (PeerClass::AlwaysOn, 100),
             (PeerClass::UsuallyOn, 100),
             (PeerClass::OffOnWeekends, 57),
             (PeerClass::OffNightly, 14),
         ] {
             let members = habits.iter().filter(|habit| habit.class == class);
-            let mut stabilities: Vec<_> =
+            let mut uptime_percents: Vec<_> =
                 members.map(|it| it.history.get_min_hourly_uptime_percent()).collect();
-            stabilities.sort_unstable();
-            assert_eq!(
-                stabilities[stabilities.len() / 2],
-                expected_min_hourly_uptime_percent,
-                "{class:?}"
-            );
+            uptime_percents.sort_unstable();
+            assert_eq!(uptime_percents[uptime_percents.len() / 2], expected_percent, "{class:?}");
         }
     }
 }

@@ -33,8 +33,12 @@ fn get_absence_probability(night: &NightOptions, host_id: HostId) -> f64 {
     }
 }
 
-/// Returns the stability that each peer measured over the past week.
-fn draw_stabilities(night: &NightOptions, peer_count: usize, random: &mut ChaCha8Rng) -> Vec<u8> {
+/// Returns the uptime that each peer measured over the past week.
+fn draw_uptime_percents(
+    night: &NightOptions,
+    peer_count: usize,
+    random: &mut ChaCha8Rng,
+) -> Vec<u8> {
     let draw_min_hourly_uptime_percent = |index| {
         let probability = get_absence_probability(night, HostId(index));
         let up_count =
@@ -68,10 +72,10 @@ fn select_departures(
 
 pub fn run_night(options: &CampusOptions, night: &NightOptions, seed: u64) -> Report {
     let mut random = ChaCha8Rng::seed_from_u64(!seed);
-    let stabilities = draw_stabilities(night, options.peers as usize, &mut random);
+    let uptime_percents = draw_uptime_percents(night, options.peers as usize, &mut random);
     let mut host_ids = select_departures(options, night, &mut random);
     let mut campus =
-        Campus::start(options, SimulationConfig::new(seed), |host_id| stabilities[host_id.0]);
+        Campus::start(options, SimulationConfig::new(seed), |host_id| uptime_percents[host_id.0]);
     let window = match night.departures {
         Departures::Building => Duration::ZERO,
         _ => Duration::from_secs(night.window_seconds),
