@@ -94,7 +94,7 @@ impl<T: Table> State<T> {
                 EnrollmentReply::Machine(self.follow_serial(&build_peer_key(*peer_id))?)
             }
             EnrollmentQuery::GetToken(token_id) => {
-                EnrollmentReply::Token(self.get(&build_token_key(*token_id))?)
+                EnrollmentReply::Token(self.get_valid_token(*token_id)?)
             }
             EnrollmentQuery::FindMachine(text) => {
                 EnrollmentReply::Machine(match MachineName::parse(text) {
@@ -130,6 +130,12 @@ impl<T: Table> State<T> {
             record.is_none_or(|record| record.revoked.is_some()),
             "an enrolled machine has this name and is not revoked; upgrade heronfs on this host",
         )?)
+    }
+
+    /// Returns the token unless it had expired at the time of the last command.
+    fn get_valid_token(&self, token_id: TokenId) -> Result<Option<TokenRecord>> {
+        let record = self.get(&build_token_key(token_id))?;
+        Ok(record.filter(|token| self.header.wall_time < token.expires))
     }
 
     fn follow_serial(&self, key: &Key<u32>) -> Result<Option<MachineRecord>> {
@@ -269,7 +275,8 @@ impl WritableState<'_> {
     /// A later failure of the mutation restores the use.
     fn spend_token(&mut self, token_id: TokenId) -> Result<MachineTerms> {
         let key = build_token_key(token_id);
-        let mut token = (self.get(&key)?.filter(|token| self.header.wall_time < token.expires))
+        let mut token = self
+            .get_valid_token(token_id)?
             .ok_or_else(|| IndexError::InvalidRequest(token_id.describe_refusal()))?;
         token.remaining_use_count -= 1;
         match token.remaining_use_count {

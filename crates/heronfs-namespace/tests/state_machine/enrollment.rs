@@ -81,6 +81,9 @@ fn expired_or_cancelled_token_enrolls_nothing() {
         assert!(
             enroll_machine(group, 1, "a").unwrap_err().contains("expired, used up or cancelled")
         );
+        // An issuer proposes a log entry for each request whose token this query returns.
+        let reply = run_query(group, EnrollmentQuery::GetToken(TOKEN));
+        assert_eq!(reply, EnrollmentReply::Token(None));
         apply_change(group, build_token(TokenId(2), 1)).unwrap();
         let query = EnrollmentQuery::ListTokens { start_after: None, limit: 9 };
         let EnrollmentReply::Tokens(page) = run_query(group, query) else { panic!() };

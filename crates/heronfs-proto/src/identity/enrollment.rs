@@ -135,7 +135,7 @@ pub enum EnrollmentMutation {
 pub enum EnrollmentQuery {
     /// `Machine` with this key.
     GetMachine(PeerId),
-    /// `Token`.
+    /// `Token`, unless it had expired at the time of the last command.
     GetToken(TokenId),
     /// `Machine` with this [`MachineName`], or the latest with this name if it has no serial.
     FindMachine(String),
