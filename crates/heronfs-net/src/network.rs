@@ -231,7 +231,7 @@ impl Network {
             let socket =
                 timeout(CONNECT_TIMEOUT, create_socket(address)?.connect(address)).await??;
             on_tcp_connected();
-            let config = self.0.own_credential.read().client_config.clone();
+            let config = self.0.own_credential.read().select_chain().client_config.clone();
             let mut protocols = vec![kind.to_alpn()];
             if kind == ConnectionKind::Client && self.identity().role == Role::Peer {
                 protocols.push(RELAY_MARKER.to_vec());
@@ -269,7 +269,7 @@ impl Network {
         socket: TcpStream,
         address: SocketAddr,
     ) -> io::Result<Connection> {
-        let config = self.0.own_credential.read().server_config.clone();
+        let config = self.0.own_credential.read().select_chain().server_config.clone();
         let handshake = accept_tls(config, socket);
         let handshake = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
         Connection::new(handshake, address, self.0.trust_store.revocations.clone())

@@ -22,16 +22,24 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_secs(10);
 /// it expires. That exceeds the difference between two clocks.
 const EXTENSION_LEAD_TIME: Duration = Duration::from_secs(24 * 3600);
 
-/// A key, its certificates, and the TLS configurations that present them.
+/// A certificate chain, and the TLS configurations that present it.
+#[derive(Clone)]
+pub(crate) struct PresentedChain {
+    pub certificates: Vec<CertificateDer<'static>>,
+    pub client_config: Arc<ClientConfig>,
+    pub server_config: Arc<ServerConfig>,
+}
+
+/// The key of a process and its certificates.
 #[derive(Clone)]
 pub(crate) struct OwnCredential {
     /// The most recent credential. It can have another key than `signer`.
     pub latest: Credential,
     /// The most recent credential that has the key of this process.
     pub signer: Credential,
-    pub chain: Vec<CertificateDer<'static>>,
-    pub client_config: Arc<ClientConfig>,
-    pub server_config: Arc<ServerConfig>,
+    signer_chain: PresentedChain,
+    /// `signer_chain` with an extension by `latest`, if that has another key.
+    extended_chain: Option<PresentedChain>,
 }
 
 impl OwnCredential {
@@ -40,33 +48,35 @@ impl OwnCredential {
         latest: Credential,
         trust_store: &Arc<TrustStore>,
     ) -> Result<Self, CredentialError> {
-        let chain = select_chain(&signer, &latest);
-        let (client, server) = build_configs(&signer.parts().key, chain.clone(), trust_store)?;
-        Ok(Self {
-            latest,
-            signer,
-            chain,
-            client_config: client.into(),
-            server_config: server.into(),
-        })
+        let chain = &signer.parts().chain;
+        let build_chain = |extension: Option<CertificateDer<'static>>| {
+            let certificates = Vec::from_iter(chain.iter().cloned().chain(extension));
+            let configs = build_configs(&signer.parts().key, certificates.clone(), trust_store);
+            configs.map(|(client, server)| PresentedChain {
+                certificates,
+                client_config: client.into(),
+                server_config: server.into(),
+            })
+        };
+        let signer_chain = build_chain(None)?;
+        let extended_chain = (signer.identity() != latest.identity())
+            .then(|| build_chain(Some(ValidityExtension::sign(&latest, &chain[0]))))
+            .transpose()?;
+        Ok(Self { latest, signer, signer_chain, extended_chain })
     }
-}
 
-fn select_chain(signer: &Credential, latest: &Credential) -> Vec<CertificateDer<'static>> {
-    let mut chain = signer.parts().chain.clone();
-    if signer.identity() != latest.identity()
-        && signer.expires_at() < SystemTime::now() + EXTENSION_LEAD_TIME
-    {
-        chain.push(ValidityExtension::sign(latest, &chain[0]));
+    /// Reads the clock at each use, because an extension can become due during a suspend.
+    pub fn select_chain(&self) -> &PresentedChain {
+        let is_due = || self.signer.expires_at() < SystemTime::now() + EXTENSION_LEAD_TIME;
+        self.extended_chain.as_ref().filter(|_| is_due()).unwrap_or(&self.signer_chain)
     }
-    chain
 }
 
 impl Network {
     /// Makes new connections valid for as long as `replacement` is, and returns whether that is a new
     /// credential. It must be valid, and have the cluster, the role and the name of the current one.
     pub fn replace_credential(&self, replacement: &Credential) -> Result<bool, CredentialError> {
-        let OwnCredential { latest, signer, chain, .. } = self.own_credential().read().clone();
+        let OwnCredential { latest, signer, .. } = self.own_credential().read().clone();
         let refuse = |cause: String| Err(CredentialError::UnfitReplacement(cause));
         if replacement.cluster_id() != latest.cluster_id() {
             return refuse("it belongs to another cluster".to_owned());
@@ -84,8 +94,7 @@ impl Network {
         let has_own_key = replacement.identity() == signer.identity();
         let signer = if has_own_key { replacement.clone() } else { signer };
         let new_chain = &replacement.parts().chain;
-        let is_new = *new_chain != latest.parts().chain;
-        if !is_new && select_chain(&signer, &replacement) == chain {
+        if *new_chain == latest.parts().chain {
             return Ok(false);
         }
         let trust_store = self.trust_store();
@@ -95,7 +104,7 @@ impl Network {
             return refuse(format!("its certificate is not valid: {error}"));
         }
         *self.own_credential().write() = OwnCredential::new(signer, replacement, trust_store)?;
-        Ok(is_new)
+        Ok(true)
     }
 
     /// Applies each new content of the file that the credential was loaded from, until the future
@@ -119,13 +128,32 @@ impl Network {
     }
 
     fn reload_credential(&self, path: &Path) -> Result<(), CredentialError> {
-        // An extension becomes due also if the file has gone since it was read.
-        let _ = self.replace_credential(&self.credential());
         // A pipe, as from a secret store, can be read only once.
         if path.is_file() && self.replace_credential(&Credential::load(path)?)? {
             let expires = self.credential().format_expiry_date();
             tracing::info!(path = %path.display(), expires, "using the replaced credential");
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use heronfs_proto::Role;
+
+    use super::*;
+
+    /// No timer runs during a suspend, so none may be needed before the first request after it.
+    #[test]
+    fn extension_is_presented_when_it_is_due_without_a_reload() {
+        const MARGIN: Duration = Duration::from_secs(2);
+        let admin = crate::create_cluster(Default::default()).unwrap().admin;
+        let first = admin.issue_with_validity(Role::User, "user", EXTENSION_LEAD_TIME + MARGIN);
+        let network = Network::new(&first.unwrap()).unwrap();
+        let replacement = admin.issue(Role::User, "user").unwrap();
+        network.replace_credential(&replacement).unwrap();
+        std::thread::sleep(MARGIN);
+        let (signer, ()) = network.verify_statement("test", &network.sign("test", &())).unwrap();
+        assert_eq!(signer.expires_at, replacement.expires_at());
     }
 }

@@ -48,7 +48,7 @@ impl Network {
         let payload = codec::encode(value);
         let own = self.own_credential().read();
         let signature = own.signer.key_pair().sign(&compute_digest(context, &payload));
-        let chain = &own.chain;
+        let chain = &own.select_chain().certificates;
         let statement = SignedStatement {
             payload: payload.into(),
             signature: Bytes::copy_from_slice(signature.as_ref()),
