@@ -90,7 +90,7 @@ of requests by key, so a retry under the new key could apply a mutation twice, o
 
 The review read the use of cryptography and the role checks against the design, and found no way to forge, extend or misuse a certificate,
 a token or a signature. Each kind of signature has its own context, and claims that do not decode invalidate a certificate. The faults
-were in the serials and in the command, and each was reproduced on a local cluster.
+below were reproduced on a local cluster, except where a row says otherwise.
 
 | fault | fix |
 |---|---|
@@ -98,6 +98,8 @@ were in the serials and in the command, and each was reproduced on a local clust
 | A forced recovery could return the uses of a token, or undo its cancellation (reproduced only in the state machine). | It cancels all tokens. A restore from images looks like a restart, so there the manual asks for a check. |
 | `revoke ws123` printed "Revoked ws123." and left `ws123.example.org` valid. Another letter case did the same, and so would a lost record. | It fails and names the machine. A name that resembles none still succeeds, because the cluster does not know the names of files, and says that it covers no machine. |
 | `revoke peer-6#1 --force` revoked `peer-5#1`, although the root group was available. | It checks the serial if the root group answers within 3 s. |
+| 20 requests with an expired token wrote 20 entries to the root log. | The query ignores a token that had expired at the last command, so at most the first requests write one. The same run then wrote none. |
+| A process that was suspended through the last day of its first certificate presented no extension until its next reload, up to 10 s later (reproduced only in a unit test). | Each connection and signature selects the chain by the clock. |
 
 ### Serials after a lost log
 
@@ -133,6 +135,10 @@ Single runs on loopback, with a development build on a loaded machine.
 | The same transfers while 4 of 9 peers were revoked; and while the volume's leader was revoked twice, among 12 peers | Both succeeded. |
 | All issuers paused for 25 s, with certificates of 10 s | A write succeeded 6.3 s after they resumed, and all 9 peers returned. |
 | The root group without a quorum for 30 s, with certificates of 10 s | The machine kept renewing. |
+| 4 tokens of 40 uses, each with 80 `enroll` commands, while one or all of the 3 root voters were killed | Exactly 40 succeeded each time, with distinct serials. |
+| 20 peers killed for longer than their certificates last; the 17 machines started first, and then one seed | A read succeeded 20 s after that seed's start. A machine that had been revoked exited. |
+| A revoked machine and a seed that had both missed the revocation ran alone | The machine ran until the others returned, and exited 0.1 s later. No other peer did. |
+| 2,676 sessions with random requests of up to 60 KB at one issuer in 25 s; and 22,000 failed connections from 20 addresses | Its memory grew by under 1 MB, the root log did not grow, and a write through it succeeded. |
 | 10 variants of a token file, such as CRLF and a byte order mark; UTF-16; `/dev/zero`; durations and zones beyond their limits; a damaged `machine.pem` or `identity` | Each worked, or failed at once with its cause. |
 | The manual from `init` to `retire`, without systemd, and then a forced recovery of `/` | It worked as written. |
 
