@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use heronfs_namespace::StorageError;
-use heronfs_proto::consensus::Configuration;
+use heronfs_proto::consensus::{Configuration, LogPosition};
 use heronfs_proto::{PeerId, VolumeId};
 
 use crate::IndexStorage;
@@ -40,5 +40,29 @@ pub fn read_stored_ids(storage: &dyn IndexStorage) -> Result<StoredIds, StorageE
             }
         }
         Ok(ids)
+    })
+}
+
+/// Returns the encoded records of each complete state machine in `storage`, with its group and its
+/// last entry. Two peers with the same group and entry must have equal bytes.
+pub fn export_stored_states(
+    storage: &dyn IndexStorage,
+) -> Result<Vec<(VolumeId, LogPosition, Vec<u8>)>, StorageError> {
+    if !storage.exists() {
+        return Ok(Vec::new());
+    }
+    read_without_writes(storage, |transaction| {
+        let mut states = Vec::new();
+        for store in Store::load_all(transaction)? {
+            let current =
+                store.get_snapshot_metadata().map(|it| (it.position, store.get_namespace()));
+            let spare =
+                store.spare_copy().map(|it| (it.metadata.position, store.get_spare_namespace()));
+            for (position, namespace) in current.into_iter().chain(spare) {
+                let page = namespace.export_page(transaction, &[], usize::MAX)?;
+                states.push((store.record().group_id, position, page.data));
+            }
+        }
+        Ok(states)
     })
 }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use heronfs_index::{
-    CatchUpLimits, DiskJob, HostedGroup, IndexConfig, IndexInput, IndexOutput, IndexService,
-    IndexStatus, MemoryStorage, PeerHistory, ReplyToken,
+    CatchUpLimits, DatabaseJob, DiskJob, HostedGroup, IndexConfig, IndexInput, IndexOutput,
+    IndexService, IndexStatus, MemoryStorage, PeerHistory, ReplyToken,
 };
 use heronfs_proto::admin::IndexCondition;
 use heronfs_proto::consensus::{CatchUpMessage, MessageBody, TARGET_VOTER_COUNT};
@@ -58,6 +58,8 @@ pub struct Peer {
     pub disk_latency: (Duration, Duration),
     /// The duration of each read of a database job.
     pub read_latency: Duration,
+    /// The longest random delay before a database job runs, and before its end is delivered.
+    pub max_job_delay: Duration,
     /// The number of reads from its disk outside jobs, which every group waits for.
     pub blocking_read_count: u64,
     /// The job that takes effect when its `DiskJobFinished` is delivered.
@@ -104,6 +106,8 @@ pub struct Cluster {
     pub hides_registrations: bool,
     /// By arrival time and sequence number: the recipient, its start count and the input.
     queue: BTreeMap<(BootTime, u64), (usize, u64, IndexInput)>,
+    /// By start time and sequence number: each database job that has yet to run, and its peer.
+    delayed_jobs: BTreeMap<(BootTime, u64), (usize, DatabaseJob)>,
     last_arrivals: BTreeMap<(usize, usize), BootTime>,
     last_number: u64,
 }
@@ -133,6 +137,7 @@ impl Cluster {
             is_volume_deleted: Some(false),
             hides_registrations: false,
             queue: BTreeMap::new(),
+            delayed_jobs: BTreeMap::new(),
             last_arrivals: BTreeMap::new(),
             last_number: 0,
         };
@@ -166,6 +171,7 @@ impl Cluster {
             status: IndexStatus::default(),
             disk_latency: Default::default(),
             read_latency: Duration::ZERO,
+            max_job_delay: Duration::ZERO,
             blocking_read_count: 0,
             disk_job: None,
             service: None,
@@ -202,6 +208,7 @@ impl Cluster {
     }
 
     pub fn power_off(&mut self, peer: usize) {
+        self.delayed_jobs.retain(|_, (owner, _)| *owner != peer);
         let peer = &mut self.peers[peer];
         peer.storage.lose_power();
         if peer.service.take().is_some() {
@@ -418,6 +425,23 @@ impl Cluster {
         }
     }
 
+    fn generate_job_delay(&mut self, peer: usize) -> Duration {
+        let max_delay = self.peers[peer].max_job_delay;
+        if max_delay.is_zero() {
+            max_delay
+        } else {
+            self.random.random_range(Duration::ZERO..max_delay)
+        }
+    }
+
+    fn run_job(&mut self, peer: usize, job: DatabaseJob) {
+        let delay = self.generate_job_delay(peer);
+        let Peer { storage, read_latency, .. } = &self.peers[peer];
+        let (initial_read_count, input) = (storage.count_reads(), job.run());
+        let read_duration = *read_latency * (storage.count_reads() - initial_read_count) as u32;
+        self.enqueue(self.now + read_duration + delay, peer, input);
+    }
+
     /// Runs the next event, if it is at or before `limit`. Otherwise moves the time to `limit`.
     pub fn step(&mut self, limit: BootTime) {
         let timers = self.peers.iter().enumerate().filter_map(|(index, peer)| {
@@ -425,6 +449,13 @@ impl Cluster {
         });
         let timer = timers.min().filter(|(time, _)| *time <= limit);
         let input_limit = timer.map_or(limit, |(time, _)| time).max(self.now);
+        let job_limit =
+            self.queue.first_key_value().map_or(input_limit, |(key, _)| key.0.min(input_limit));
+        if let Some(entry) = self.delayed_jobs.first_entry().filter(|it| it.key().0 <= job_limit) {
+            let ((time, _), (peer, job)) = entry.remove_entry();
+            self.now = self.now.max(time);
+            return self.run_job(peer, job);
+        }
         let (time, peer, input) =
             match self.queue.first_entry().filter(|entry| entry.key().0 <= input_limit) {
                 Some(entry) => {
@@ -444,8 +475,7 @@ impl Cluster {
         self.now = self.now.max(time);
         let clock_error = self.peers[peer].clock_error_seconds * 1_000_000_000;
         let wall_time = UnixTime(self.get_wall_time().0 + clock_error);
-        let Peer { service: Some(service), disk_job, history, storage, read_latency, .. } =
-            &mut self.peers[peer]
+        let Peer { service: Some(service), disk_job, history, storage, .. } = &mut self.peers[peer]
         else {
             return;
         };
@@ -469,11 +499,7 @@ impl Cluster {
         }
         let outputs: Vec<_> = std::iter::from_fn(|| service.poll_output()).collect();
         let blocking_read_count = storage.count_reads() - initial_read_count;
-        let job_ends =
-            Vec::from_iter(std::iter::from_fn(|| service.poll_database_job()).map(|job| {
-                let (read_count, input) = (storage.count_reads(), job.run());
-                (self.now + *read_latency * (storage.count_reads() - read_count) as u32, input)
-            }));
+        let jobs = Vec::from_iter(std::iter::from_fn(|| service.poll_database_job()));
         if let Some(job) = service.poll_disk_job() {
             *disk_job = Some(job);
             let (min, max) = self.peers[peer].disk_latency;
@@ -481,7 +507,14 @@ impl Cluster {
             self.enqueue(self.now + duration, peer, IndexInput::DiskJobFinished(duration));
         }
         self.peers[peer].blocking_read_count += blocking_read_count;
-        job_ends.into_iter().for_each(|(time, input)| self.enqueue(time, peer, input));
+        for job in jobs {
+            if self.peers[peer].max_job_delay.is_zero() {
+                self.run_job(peer, job);
+            } else {
+                let key = (self.now + self.generate_job_delay(peer), self.generate_number());
+                self.delayed_jobs.insert(key, (peer, job));
+            }
+        }
         outputs.into_iter().for_each(|output| self.handle_output(peer, output));
     }
 

@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use heronfs_index::{CatchUpLimits, IndexInput, MemoryStorage, ReplyToken};
+use heronfs_index::{CatchUpLimits, IndexInput, MemoryStorage, ReplyToken, export_stored_states};
 use heronfs_proto::FeatureLevel;
-use heronfs_proto::consensus::Availability;
+use heronfs_proto::consensus::{AcceptedWrites, Availability, LogPosition};
 use heronfs_proto::control::Response;
 use heronfs_proto::index::{Consistency, IndexError, IndexRequest, Reply, RequestId};
 use rand::RngExt;
-use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::seq::{IndexedMutRandom, IndexedRandom, IteratorRandom};
 
 use crate::cluster::{Cluster, SMALL_LIMITS, milliseconds};
 use crate::operations::{build_mkdir, build_stat};
@@ -145,8 +145,48 @@ impl Faults {
     }
 }
 
+/// Makes the jobs of a peer slow and reordered, or gives its disk an error that loses no data.
+fn inject_job_fault(cluster: &mut Cluster) {
+    let (peers, random) = (&mut cluster.peers, &mut cluster.random);
+    let peer = peers.choose_mut(random).unwrap();
+    match random.random_range(0..8) {
+        0 => peer.storage.fail_next_sync(),
+        1 => peer.storage.set_accepted_writes(AcceptedWrites::Removals),
+        2 => peer.storage.set_accepted_writes(AcceptedWrites::All),
+        _ => {
+            peer.max_job_delay = milliseconds(*[0, 2, 2, 30, 30, 200, 1500].choose(random).unwrap())
+        }
+    }
+}
+
+/// The bytes of each state machine that any disk has had, by its last entry.
+#[derive(Default)]
+pub struct StoredStates {
+    states: BTreeMap<LogPosition, Vec<u8>>,
+    pub comparison_count: usize,
+}
+
+impl StoredStates {
+    /// Checks the durable state of `peer`, and its spare copy, against the earlier ones.
+    pub fn check_disk(&mut self, cluster: &Cluster, peer: usize) {
+        let disk = cluster.peers[peer].storage.copy_synced();
+        for (_, position, state) in export_stored_states(&disk).unwrap() {
+            if let Some(earlier) = self.states.insert(position, state) {
+                assert!(earlier == self.states[&position], "peer {peer} differs at {position:?}");
+                self.comparison_count += 1;
+            }
+        }
+    }
+}
+
 /// Returns the number of acknowledged writes. `final_level` is that of the phases after the first.
-fn run_seed(seed: u64, final_level: FeatureLevel, limits: CatchUpLimits) -> usize {
+fn run_seed(
+    seed: u64,
+    final_level: FeatureLevel,
+    limits: CatchUpLimits,
+    has_job_faults: bool,
+) -> usize {
+    let mut states = StoredStates::default();
     let peer_count = [3, 4, 5, 7, 9, 12, 16][seed as usize % 7];
     let mut cluster = Cluster::with_group(seed, peer_count);
     cluster.catch_up_limits = limits;
@@ -161,7 +201,13 @@ fn run_seed(seed: u64, final_level: FeatureLevel, limits: CatchUpLimits) -> usiz
             peer.disk_latency.1 = milliseconds(*[0, 0, 20, 500].choose(&mut disk_random).unwrap());
         }
         let fault_probability = *[0.03, 0.1, 0.4].choose(&mut cluster.random).unwrap();
-        for _ in 0..STEPS_PER_PHASE {
+        cluster.link_bytes_per_second =
+            has_job_faults.then(|| *[2e4, 2e5, 1e8].choose(&mut cluster.random).unwrap());
+        for step in 0..STEPS_PER_PHASE {
+            if has_job_faults && step % 10 == 0 {
+                inject_job_fault(&mut cluster);
+                states.check_disk(&cluster, step / 10 % peer_count);
+            }
             if cluster.random.random_bool(fault_probability) {
                 faults.inject(&mut cluster);
             }
@@ -175,6 +221,9 @@ fn run_seed(seed: u64, final_level: FeatureLevel, limits: CatchUpLimits) -> usiz
         (cluster.loss_probability, cluster.latency.1) = (0.0, milliseconds(2));
         for peer in 0..peer_count {
             cluster.peers[peer].storage.set_full(false);
+            cluster.peers[peer].storage.set_accepted_writes(AcceptedWrites::All);
+            cluster.peers[peer].max_job_delay =
+                cluster.peers[peer].max_job_delay.min(milliseconds(30));
             if !cluster.is_running(peer) {
                 cluster.start(peer);
             }
@@ -184,6 +233,7 @@ fn run_seed(seed: u64, final_level: FeatureLevel, limits: CatchUpLimits) -> usiz
         history.check_replies(&mut cluster);
         cluster.wait_until_settled(peer_count.min(9));
         faults.bad_disks.clear();
+        (0..peer_count).for_each(|peer| states.check_disk(&cluster, peer));
         let voters = cluster.list_voters();
         let names = cluster.list_names(voters[0]);
         for peer in voters {
@@ -198,6 +248,7 @@ fn run_seed(seed: u64, final_level: FeatureLevel, limits: CatchUpLimits) -> usiz
         assert_eq!(history.acknowledged.difference(&names).next(), None, "a write was lost");
         assert_eq!(history.refused.intersection(&names).next(), None, "a refused write is visible");
     }
+    assert!(states.comparison_count > 0, "no two disks had the same entry");
     history.acknowledged.len()
 }
 
@@ -225,19 +276,34 @@ pub fn run_seeds(run_seed: fn(u64) -> usize) -> f64 {
 #[test]
 fn random_faults_lose_no_write_and_give_no_stale_read() {
     let average_count =
-        run_seeds(|seed| run_seed(seed, FeatureLevel::MAX, CatchUpLimits::default()));
+        run_seeds(|seed| run_seed(seed, FeatureLevel::MAX, CatchUpLimits::default(), false));
     assert!(average_count > 20.0, "too few writes were acknowledged");
 }
 
 #[test]
 fn random_faults_lose_no_write_and_give_no_stale_read_in_a_large_group() {
-    let average_count = run_seeds(|seed| run_seed(seed, FeatureLevel::MAX, SMALL_LIMITS));
+    let average_count = run_seeds(|seed| run_seed(seed, FeatureLevel::MAX, SMALL_LIMITS, false));
     assert!(average_count > 20.0, "too few writes were acknowledged");
 }
 
 #[test]
 fn random_faults_lose_no_write_and_give_no_stale_read_at_feature_level_2() {
     let average_count =
-        run_seeds(|seed| run_seed(seed, FeatureLevel::LEVEL_2, CatchUpLimits::default()));
+        run_seeds(|seed| run_seed(seed, FeatureLevel::LEVEL_2, CatchUpLimits::default(), false));
+    assert!(average_count > 20.0, "too few writes were acknowledged");
+}
+
+#[test]
+fn random_faults_lose_no_write_and_give_no_stale_read_with_reordered_jobs() {
+    let average_count = run_seeds(|seed| {
+        // The state becomes large during the run, or has been from the start, or never does.
+        let large_record_count = [200, 0, 0, u64::MAX][seed as usize / 7 % 4];
+        run_seed(
+            seed,
+            FeatureLevel::MAX,
+            CatchUpLimits { large_record_count, ..SMALL_LIMITS },
+            true,
+        )
+    });
     assert!(average_count > 20.0, "too few writes were acknowledged");
 }
