@@ -165,6 +165,7 @@ impl Instance {
             || (matches!(kind, RaftMessageKind::PreVote | RaftMessageKind::Vote)
                 && !self.node.can_vote())
             || self.is_acknowledgement_beyond_log(&message)
+            || (kind == RaftMessageKind::Append && self.has_apply_backlog())
         {
             return;
         }
@@ -226,6 +227,14 @@ impl Instance {
         }
         let Some(catch_up) = &mut self.catch_up else { return Ok(()) };
         catch_up.handle_message(context, &mut self.node, sender, message)
+    }
+
+    /// Returns whether a follower's jobs are so far behind that further entries would exhaust its
+    /// memory. It needs no message to end that state.
+    fn has_apply_backlog(&self) -> bool {
+        self.leader.is_none()
+            && self.node.store().log().exceeds_follower_limit()
+            && self.node.get_applied_index() < self.node.raft.raft_log.committed
     }
 
     /// Raft would count such a follower as a copy of entries that it has never received.

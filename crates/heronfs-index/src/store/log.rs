@@ -12,6 +12,9 @@ pub(crate) const IDLE_RETAINED_BYTES: usize = 128 << 10;
 /// Above this size, entries are no longer retained for a member that is catching up.
 const MAX_BYTES: usize = 64 << 20;
 
+/// Above this size, a follower accepts no entries until it has applied the committed ones.
+const MAX_FOLLOWER_BYTES: usize = 32 << 20;
+
 /// The applied entries that a compaction keeps.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Retention {
@@ -42,6 +45,10 @@ impl Log {
     pub(crate) fn get_last_position(&self) -> LogPosition {
         let term = self.entries.back().map_or(self.compacted.term, |entry| entry.term);
         LogPosition { term, index: self.compacted.index + self.entries.len() as u64 }
+    }
+
+    pub(crate) fn exceeds_follower_limit(&self) -> bool {
+        self.byte_count > MAX_FOLLOWER_BYTES
     }
 
     pub(crate) fn get_entry(&self, index: u64) -> Option<&LogEntry> {

@@ -21,6 +21,7 @@ mod scrub;
 mod slow_disks;
 mod slow_reads;
 mod small_group_outages;
+mod stalled_members;
 mod storage;
 mod three_voters;
 mod wiped_voters;
