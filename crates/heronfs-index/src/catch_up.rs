@@ -127,6 +127,7 @@ impl CatchUp {
                 }
                 Phase::Request(deadline) => {
                     if context.poll_interval(deadline, REQUEST_INTERVAL)
+                        && !context.host.disk.has_failed(now)
                         && let Some(leader) = node.get_leader_contact()
                     {
                         send_message(context, node, leader, CatchUpMessage::RequestSnapshot);

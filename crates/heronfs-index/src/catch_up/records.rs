@@ -26,6 +26,8 @@ const SOURCE_COUNT: usize = 3;
 const SELECTION_TIME: Range<Duration> = Duration::from_millis(300)..Duration::from_secs(2);
 /// The import is abandoned once no source has offered the Raft snapshot for this long.
 const SOURCE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The same once no response has become durable for this long. The sources' files grow meanwhile.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(90);
 /// The largest number of unanswered requests to one source.
 pub(super) const MAX_SOURCE_REQUEST_COUNT: usize = 64;
 /// The ranges of the size of one response, and of all that are awaited.
@@ -59,6 +61,7 @@ pub(super) struct RecordFetch {
     source_ids: Vec<PeerId>,
     start: BootTime,
     last_offer: BootTime,
+    last_progress: BootTime,
     /// Each key that is not imported is in one of these or of `requests`.
     idle_ranges: Vec<KeyRange>,
     requests: BTreeMap<u64, Request>,
@@ -78,6 +81,7 @@ impl RecordFetch {
             source_ids: Vec::new(),
             start: context.now,
             last_offer: context.now,
+            last_progress: context.now,
             idle_ranges: vec![KeyRange::default()],
             requests: BTreeMap::new(),
             last_request_id: context.host.random.random_range(0..1 << 63),
@@ -132,9 +136,14 @@ impl RecordFetch {
         if !sources.is_empty() {
             self.last_offer = context.now;
         }
+        while self.unsynced.pop_front_if(|(number, _)| context.is_synced(*number)).is_some() {
+            self.last_progress = context.now;
+        }
         // A new leader may have had the entries that this member lacked.
         let is_needed = node.raft.raft_log.committed < self.index || node.has_earlier_generation();
-        if !is_needed || context.is_due(self.last_offer + SOURCE_TIMEOUT) {
+        let deadline =
+            (self.last_offer + SOURCE_TIMEOUT).min(self.last_progress + PROGRESS_TIMEOUT);
+        if !is_needed || context.is_due(deadline) {
             node.store_mut().clear_spare_slot(&context.host.database)?;
             return Ok(RecordStatus::Ended);
         }
@@ -176,7 +185,6 @@ impl RecordFetch {
                 .max(WINDOW_BYTES.start);
             self.idle_ranges.push(request.range);
         }
-        while self.unsynced.pop_front_if(|(number, _)| context.is_synced(*number)).is_some() {}
         if self.unsynced.iter().map(|(_, byte_count)| byte_count).sum::<usize>()
             > MAX_UNSYNCED_BYTES
         {

@@ -1,9 +1,45 @@
 //! Members whose disks fill or stall while they lag, and the resources that they use on any peer.
 
+use heronfs_index::MemoryStorage;
 use heronfs_proto::index::{Attributes, Mutation};
 use heronfs_proto::path::VolumePath;
 
 use crate::cluster::{Cluster, milliseconds, seconds};
+
+/// Runs until part of a Raft snapshot has been sent over a slow link.
+fn wait_for_partial_snapshot(cluster: &mut Cluster) {
+    (cluster.link_bytes_per_second, cluster.snapshot_bytes) = (Some(100_000.0), 0);
+    assert!(cluster.run_until(seconds(30), |cluster| cluster.snapshot_bytes > 500_000));
+}
+
+/// Writes `count` entries in 20 ms each, and returns by how much the file of each of `peers` has grown.
+fn measure_growth(cluster: &mut Cluster, peers: &[usize], count: usize) -> Vec<usize> {
+    let list_sizes = |cluster: &Cluster| {
+        Vec::from_iter(peers.iter().map(|peer| cluster.peers[*peer].storage.count_used_bytes()))
+    };
+    let initial_sizes = list_sizes(cluster);
+    for _ in 0..count {
+        cluster.write_entries(1);
+        cluster.run_for(milliseconds(20));
+    }
+    let sizes = list_sizes(cluster).into_iter().zip(initial_sizes);
+    sizes.map(|(size, initial_size)| size.saturating_sub(initial_size)).collect()
+}
+
+#[test]
+fn learner_with_a_full_disk_keeps_no_raft_snapshot_open() {
+    let mut cluster = Cluster::with_large_group(1, 5, 80);
+    let voters = cluster.list_voters();
+    cluster.replace_disk(voters[4], MemoryStorage::default());
+    wait_for_partial_snapshot(&mut cluster);
+    cluster.link_bytes_per_second = Some(1e6);
+    cluster.peers[voters[4]].storage.set_full(true);
+    cluster.run_for(seconds(120));
+    let growths = measure_growth(&mut cluster, &voters[..4], 300);
+    assert!(growths.iter().all(|growth| *growth < 2 << 20), "{growths:?}");
+    cluster.peers[voters[4]].storage.set_full(false);
+    cluster.check_voters(5, 20_300);
+}
 
 #[test]
 fn follower_whose_write_job_stalls_keeps_a_bounded_log_in_memory() {
