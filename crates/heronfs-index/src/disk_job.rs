@@ -91,6 +91,11 @@ impl DiskScheduler {
         self.is_idle() && self.full_since.is_none()
     }
 
+    /// Returns the writes for which the last flush found space.
+    pub(crate) fn get_accepted_writes(&self) -> AcceptedWrites {
+        self.accepted_writes
+    }
+
     pub(crate) fn has_space(&self) -> bool {
         self.accepted_writes == AcceptedWrites::All
     }

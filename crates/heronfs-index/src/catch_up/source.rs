@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use heronfs_namespace::Namespace;
 use heronfs_proto::consensus::{
-    CatchUpMessage, CatchUpOffer, KeyRange, LogPosition, MemberId, SnapshotMetadata,
+    AcceptedWrites, CatchUpMessage, CatchUpOffer, KeyRange, LogPosition, MemberId, SnapshotMetadata,
 };
 use heronfs_proto::{BootTime, Contact};
 use redb::ReadTransaction;
@@ -41,6 +41,8 @@ struct Snapshot {
     namespace: Namespace,
     metadata: SnapshotMetadata,
     record_count: u64,
+    /// The writes for which the disk had space when it was opened.
+    accepted_writes: AcceptedWrites,
 }
 
 impl Snapshot {
@@ -190,9 +192,13 @@ impl Source {
     /// Opens and closes Raft snapshots, sends responses, and bounds the archive.
     pub(crate) fn run_due_work(&mut self, context: &mut Context, node: &mut Node) -> StorageResult {
         self.leases.retain(|_, lease| !context.is_due(lease.deadline));
-        self.snapshots.retain(|index, (_, deadline)| {
-            self.leases.values().any(|lease| lease.snapshot_index == Some(*index))
-                || !context.is_due(*deadline)
+        let accepted_writes = context.host.disk.get_accepted_writes();
+        self.snapshots.retain(|index, (state, deadline)| {
+            // No page is reused while it is open, so it would fill the disk.
+            let is_out_of_space =
+                matches!(state, SnapshotState::Open(it) if accepted_writes < it.accepted_writes);
+            let has_lease = self.leases.values().any(|lease| lease.snapshot_index == Some(*index));
+            !is_out_of_space && (has_lease || !context.is_due(*deadline))
         });
         self.read_ahead.take_if(|_| self.snapshots.is_empty());
         for (index, (state, _)) in &mut self.snapshots {
@@ -236,8 +242,15 @@ impl Source {
 fn open_snapshot(context: &Context, node: &Node) -> Pending<Snapshot> {
     let (store, namespace) = (node.store(), node.store().get_namespace());
     let metadata = store.get_snapshot_metadata().expect("a source has a log");
+    let accepted_writes = context.host.disk.get_accepted_writes();
     context.host.database.read_after_writes(store.get_key(), move |transaction| {
         let summary = StateSummary::read(&transaction, &namespace, metadata.position.index)?;
-        Ok(Snapshot { transaction, namespace, metadata, record_count: summary.record_count })
+        Ok(Snapshot {
+            transaction,
+            namespace,
+            metadata,
+            record_count: summary.record_count,
+            accepted_writes,
+        })
     })
 }

@@ -1,6 +1,7 @@
 //! Members whose disks fill or stall while they lag, and the resources that they use on any peer.
 
 use heronfs_index::MemoryStorage;
+use heronfs_proto::consensus::AcceptedWrites;
 use heronfs_proto::index::{Attributes, Mutation};
 use heronfs_proto::path::VolumePath;
 
@@ -39,6 +40,18 @@ fn learner_with_a_full_disk_keeps_no_raft_snapshot_open() {
     assert!(growths.iter().all(|growth| *growth < 2 << 20), "{growths:?}");
     cluster.peers[voters[4]].storage.set_full(false);
     cluster.check_voters(5, 20_300);
+}
+
+#[test]
+fn source_closes_its_raft_snapshot_when_its_disk_becomes_short_of_space() {
+    let mut cluster = Cluster::with_large_group(2, 5, 12);
+    let voters = cluster.list_voters();
+    cluster.replace_disk(voters[4], MemoryStorage::default());
+    wait_for_partial_snapshot(&mut cluster);
+    cluster.peers[voters[1]].storage.set_accepted_writes(AcceptedWrites::Removals);
+    let growths = measure_growth(&mut cluster, &voters[1..3], 300);
+    assert!(growths[0] < growths[1] / 4, "{growths:?}");
+    cluster.check_voters(5, 3300);
 }
 
 #[test]
