@@ -24,6 +24,8 @@ const IMPROVEMENT_DELAY: Duration = Duration::from_secs(20);
 /// The time that the swarm has to say which peers have kept a copy, and for how long that is valid.
 const COPY_SEARCH_DELAY: Duration = Duration::from_millis(100);
 const COPY_SEARCH_TIMEOUT: Duration = Duration::from_secs(10);
+/// A learner that was short of space is the last choice for this long.
+const SHORTAGE_RETENTION: Duration = Duration::from_secs(600);
 
 /// A peer that would spread the group over more hosts or zones than a voter, or has a faster disk.
 #[derive(Clone, Copy, Debug)]
@@ -44,6 +46,8 @@ pub(super) struct Candidates {
     improvement: Option<Improvement>,
     /// The start of the latest search for copies, and the peers that have one.
     copy_search: Option<(BootTime, BTreeSet<PeerId>)>,
+    /// When each peer was last a learner that was short of space.
+    shortage_times: BTreeMap<PeerId, BootTime>,
     pub(super) slow_disks: SlowDisks,
 }
 
@@ -72,6 +76,7 @@ impl Candidates {
             return;
         }
         (self.swarm, self.last_update) = (swarm, context.now);
+        self.shortage_times.retain(|_, time| context.now - *time < SHORTAGE_RETENTION);
         let voter_ids = configuration.voters.values().map(|contact| contact.peer_id);
         let outside_ids = voter_ids.filter(|peer_id| self.get_peer(*peer_id).is_none());
         let get_start = |peer_id| self.outside_since.get(&peer_id).copied().unwrap_or(context.now);
@@ -145,6 +150,25 @@ impl Candidates {
                 .is_some_and(|start| self.last_update - *start >= GUEST_DELAY)
     }
 
+    pub(super) fn record_shortage(&mut self, now: BootTime, peer_id: PeerId) {
+        self.shortage_times.insert(peer_id, now);
+    }
+
+    /// Returns whether `peer_id` was recently a learner that was short of space, and a peer outside
+    /// `configuration` was not.
+    pub(super) fn has_alternative_with_space(
+        &self,
+        configuration: &Configuration,
+        peer_id: PeerId,
+    ) -> bool {
+        let is_alternative = |peer: &Arc<PeerInfo>| {
+            can_become_voter(peer)
+                && !self.shortage_times.contains_key(&peer.peer_id())
+                && configuration.list_members().all(|(_, it)| it.peer_id != peer.peer_id())
+        };
+        self.shortage_times.contains_key(&peer_id) && self.swarm.iter().any(is_alternative)
+    }
+
     fn rank_peer(&self, context: &Context, member_ids: &[PeerId], peer: &PeerInfo) -> VoterRank {
         let mut rank = VoterRank::new(context.group_id.ring_key(), &self.swarm, member_ids, peer);
         rank.is_slow = self.slow_disks.is_slow(peer.peer_id());
@@ -196,7 +220,7 @@ impl Candidates {
         let holder = self.select_best(context, member_ids, |id| is_eligible(id) && has_copy(id));
         let get_cost = |peer: &PeerInfo| {
             let rank = self.rank_peer(context, member_ids, peer);
-            (rank.shared_counts, rank.is_slow)
+            (self.shortage_times.contains_key(&peer.peer_id()), rank.shared_counts, rank.is_slow)
         };
         holder.filter(|holder| get_cost(holder) <= get_cost(best)).or(Some(best))
     }
@@ -210,6 +234,11 @@ impl Candidates {
     ) -> Option<&Arc<PeerInfo>> {
         let eligible =
             self.swarm.iter().filter(|peer| can_become_voter(peer) && is_eligible(peer.peer_id()));
-        eligible.min_by_key(|peer| self.rank_peer(context, member_ids, peer))
+        eligible.min_by_key(|peer| {
+            (
+                self.shortage_times.contains_key(&peer.peer_id()),
+                self.rank_peer(context, member_ids, peer),
+            )
+        })
     }
 }

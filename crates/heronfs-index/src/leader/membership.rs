@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use heronfs_proto::consensus::{
-    Availability, Configuration, MIN_VOTER_COUNT, MemberId, MemberState, Members, MessageBody,
-    TARGET_VOTER_COUNT,
+    AcceptedWrites, Availability, Configuration, MIN_VOTER_COUNT, MemberId, MemberState, Members,
+    MessageBody, TARGET_VOTER_COUNT,
 };
 use heronfs_proto::ring::PeerInfo;
 use heronfs_proto::{BootTime, Contact, PeerId};
@@ -167,6 +167,7 @@ impl Membership {
         } else {
             let can_promote = can_begin_change(now, node, followers);
             self.plan_promotion(context, node, &healths, can_promote)
+                .or_else(|| self.drop_full_learners(context, node, followers))
                 .or_else(|| self.plan_learners(context, node, followers, &healths))
                 .or_else(|| self.plan_departures(context, node, followers, &healths, can_promote))
         };
@@ -257,6 +258,32 @@ impl Membership {
         (next != *current).then_some(next)
     }
 
+    /// Drops the new peers that are short of space, if others can be tried. One whose disk has
+    /// filled would never catch up, and no other peer would be invited.
+    fn drop_full_learners(
+        &mut self,
+        context: &Context,
+        node: &Node,
+        followers: &Followers,
+    ) -> Option<Configuration> {
+        let current = &node.configuration;
+        let mut learners = current.learners.clone();
+        learners.retain(|member_id, contact| {
+            let is_successor = |voter: &Contact| {
+                voter.peer_id == contact.peer_id || voter.address == contact.address
+            };
+            if followers.get_disk_state(context, *member_id).accepted_writes == AcceptedWrites::All
+                || *member_id == context.member_id
+                || current.voters.values().any(is_successor)
+            {
+                return true;
+            }
+            self.candidates.record_shortage(context.now, contact.peer_id);
+            !self.candidates.has_alternative_with_space(current, contact.peer_id)
+        });
+        (learners != current.learners).then(|| Configuration { learners, ..current.clone() })
+    }
+
     /// Adds restarted members and invited peers as learners, and invites more if needed.
     fn plan_learners(
         &mut self,
@@ -304,6 +331,7 @@ impl Membership {
             let peer_id = sender.contact.peer_id;
             let is_selected = sender.availability == Availability::Available
                 && peer_ids.len() < target_count
+                && !self.candidates.has_alternative_with_space(current, peer_id)
                 && (self.invitations.contains_key(&peer_id)
                     || (self.candidates.select_best(context, &[], |id| id == peer_id).is_some()
                         && self.candidates.can_replace_live_voter(peer_id)));

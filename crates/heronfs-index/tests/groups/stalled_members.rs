@@ -13,6 +13,11 @@ fn wait_for_partial_snapshot(cluster: &mut Cluster) {
     assert!(cluster.run_until(seconds(30), |cluster| cluster.snapshot_bytes > 500_000));
 }
 
+fn find_learner(cluster: &mut Cluster) -> usize {
+    let report = cluster.get_report(cluster.list_voters()[0]).unwrap();
+    cluster.find_peer(report.configuration.learners.values().next().unwrap().peer_id)
+}
+
 /// Writes `count` entries in 20 ms each, and returns by how much the file of each of `peers` has grown.
 fn measure_growth(cluster: &mut Cluster, peers: &[usize], count: usize) -> Vec<usize> {
     let list_sizes = |cluster: &Cluster| {
@@ -52,6 +57,35 @@ fn source_closes_its_raft_snapshot_when_its_disk_becomes_short_of_space() {
     let growths = measure_growth(&mut cluster, &voters[1..3], 300);
     assert!(growths[0] < growths[1] / 4, "{growths:?}");
     cluster.check_voters(5, 3300);
+}
+
+#[test]
+fn learner_whose_disk_fills_is_replaced_by_another_peer() {
+    for is_full in [true, false] {
+        let mut cluster = Cluster::with_large_group(3, 12, 12);
+        let voters = cluster.list_voters();
+        cluster.power_off(voters[8]);
+        wait_for_partial_snapshot(&mut cluster);
+        let learner = find_learner(&mut cluster);
+        cluster.peers[learner].storage.set_full(is_full);
+        cluster.peers[learner].storage.set_accepted_writes(AcceptedWrites::Removals);
+        cluster.run_for(seconds(2));
+        cluster.link_bytes_per_second = None;
+        cluster.check_voters(9, 3000);
+        assert!(!cluster.list_voters().contains(&learner));
+    }
+}
+
+#[test]
+fn peer_that_is_short_of_space_becomes_a_voter_if_no_other_can() {
+    let mut cluster = Cluster::with_large_group(4, 11, 4);
+    let voters = cluster.list_voters();
+    for peer in (0..11).filter(|peer| !voters.contains(peer)) {
+        cluster.peers[peer].storage.set_accepted_writes(AcceptedWrites::Removals);
+    }
+    cluster.link_bytes_per_second = Some(100_000.0);
+    cluster.power_off(voters[8]);
+    cluster.check_voters(9, 1000);
 }
 
 #[test]
