@@ -41,7 +41,7 @@ pub(crate) struct Instance {
     pub(crate) leader: Option<Box<Leader>>,
     /// Only one of these two uses the spare slot.
     snapshot_receiver: SnapshotReceiver,
-    pub(crate) catch_up: Option<Box<CatchUp>>,
+    catch_up: Option<Box<CatchUp>>,
     source: Source,
     acknowledgements: Acknowledgements,
     /// The group's time according to the last leader, for this member's next term as leader.
@@ -100,6 +100,10 @@ impl Instance {
     /// Returns how much longer than usual the leader needs for one round trip.
     pub(crate) fn get_delay(&self) -> Duration {
         self.leader.as_ref().map_or(self.monitor.leader_delay, |leader| leader.followers.delay)
+    }
+
+    pub(crate) fn uses_spare_slot(&self) -> bool {
+        self.catch_up.is_some() || self.snapshot_receiver.is_importing()
     }
 
     /// Returns whether `peer_id` hosts the leader and is not this peer.

@@ -186,6 +186,10 @@ pub(crate) struct SnapshotReceiver {
 }
 
 impl SnapshotReceiver {
+    pub(crate) fn is_importing(&self) -> bool {
+        self.import.is_some()
+    }
+
     /// Imports `page`, which is from the current leader, if it is the next one.
     pub(crate) fn handle_page(
         &mut self,
@@ -199,13 +203,12 @@ impl SnapshotReceiver {
         let mut next_sequence = current.map_or(0, |import| import.next_sequence);
         if sequence == next_sequence {
             next_sequence += 1;
-            let namespace = node.store().get_spare_namespace();
             self.page_syncs.push_back(context.host.database.request_sync());
             let (database, store) = (&context.host.database, node.store_mut());
             if sequence == 0 {
                 store.clear_spare_slot(database)?;
             }
-            database.write(move |transaction| namespace.import_page(transaction, &page.data))?;
+            store.import_page(database, page.data)?;
             self.import = Some(Import { transfer_id, next_sequence, last_progress: context.now });
             self.last_page = page.metadata.map(|metadata| {
                 let index = metadata.position.index;
@@ -218,7 +221,7 @@ impl SnapshotReceiver {
         Ok(())
     }
 
-    /// Sends the acknowledgement, and deletes an import that was abandoned or that Raft did not need.
+    /// Sends the acknowledgement, and ends an import that was abandoned or that Raft did not need.
     pub(crate) fn acknowledge_pages(
         &mut self,
         context: &mut Context,
@@ -247,7 +250,6 @@ impl SnapshotReceiver {
             .is_some()
         {
             self.last_page = None;
-            node.store_mut().clear_spare_slot(&context.host.database)?;
         }
         Ok(())
     }

@@ -67,6 +67,8 @@ pub(crate) struct Store {
     log: Log,
     archive: Archive,
     spare_copy: Option<SpareCopy>,
+    /// Whether the spare slot has records, but no `spare_copy`.
+    has_partial_import: bool,
     /// The state machine that reads see. It is behind `record` while its writes are queued.
     summary: StateSummary,
     /// The summaries after those writes, the oldest first.
@@ -102,6 +104,7 @@ impl Store {
             log: Log::default(),
             archive: Archive::new(group_id.ring_key()),
             spare_copy: None,
+            has_partial_import: false,
             summary: StateSummary::default(),
             pending_summaries: VecDeque::new(),
             pending_results: VecDeque::new(),
@@ -133,7 +136,7 @@ impl Store {
             let empty = Self::new(record.group_id);
             let mut store = Self { record, log, is_stored: true, durability, ..empty };
             store.archive = Archive::load(transaction, store.get_key(), store.record.compacted)?;
-            store.spare_copy = tables::read_spare_copy(transaction, store.get_key())?;
+            store.load_spare_slot(transaction)?;
             store.update_last_configuration()?;
             if store.has_log() {
                 let (namespace, index) = (store.get_namespace(), store.record.applied.index);

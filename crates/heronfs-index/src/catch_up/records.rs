@@ -94,7 +94,7 @@ impl RecordFetch {
     pub(super) fn handle_records(
         &mut self,
         context: &mut Context,
-        node: &Node,
+        node: &mut Node,
         request_id: u64,
         data: Bytes,
         remaining_ranges: Vec<KeyRange>,
@@ -109,9 +109,9 @@ impl RecordFetch {
         }
         .clamp(WINDOW_BYTES.start, WINDOW_BYTES.end);
         self.idle_ranges.extend(remaining_ranges);
-        let (database, namespace) = (&context.host.database, node.store().get_spare_namespace());
+        let database = &context.host.database;
         self.unsynced.push_back((database.request_sync(), data.len()));
-        database.write(move |transaction| namespace.import_page(transaction, &data))
+        node.store_mut().import_page(database, data)
     }
 
     pub(super) fn poll_status(

@@ -7,6 +7,7 @@ use heronfs_proto::consensus::Availability;
 use super::Group;
 use crate::context::Context;
 use crate::database::StorageResult;
+use crate::instance::Instance;
 use crate::store::has_expired;
 
 /// The interval between checks that the copy has not expired, and that its volume is not deleted.
@@ -18,20 +19,25 @@ pub(super) fn can_keep_copy(context: &Context) -> bool {
 }
 
 impl Group {
-    /// Deletes the spare copy once it is of no use, or its space is needed.
+    /// Deletes an interrupted import, and the spare copy once it is of no use or its space is needed.
     pub(super) fn check_spare_copy(&mut self, context: &mut Context) -> StorageResult {
-        let is_catching_up = self.instance.as_ref().is_some_and(|it| it.catch_up.is_some());
+        if self.instance.as_ref().is_some_and(Instance::uses_spare_slot) {
+            return Ok(());
+        }
         let store = self.store();
-        let Some(copy) = store.spare_copy().filter(|_| !is_catching_up) else { return Ok(()) };
-        if !can_keep_copy(context)
-            || has_expired(copy.time, context.host.wall_time)
-            || copy.metadata.position <= store.record().applied
-        {
-            tracing::info!(group = %self.id, "deleting the kept copy of the index");
+        let is_useless = store.spare_copy().map_or(store.has_partial_import(), |copy| {
+            !can_keep_copy(context)
+                || has_expired(copy.time, context.host.wall_time)
+                || copy.metadata.position <= store.record().applied
+        });
+        if is_useless {
+            tracing::info!(group = %self.id, "deleting an unused copy of the index");
             context.host.database.is_compaction_due = true;
             return self.store_mut().clear_spare_slot(&context.host.database);
         }
-        if context.poll_interval(&mut self.next_copy_check, CHECK_INTERVAL) {
+        if store.spare_copy().is_some()
+            && context.poll_interval(&mut self.next_copy_check, CHECK_INTERVAL)
+        {
             self.request_deletion_check(context.host, Duration::ZERO);
         }
         Ok(())

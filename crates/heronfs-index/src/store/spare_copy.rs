@@ -3,11 +3,12 @@
 //! It is no part of the state that the peer reports, so a recovery never counts it. Committed entries
 //! bring it up to date, and Raft then receives it like any Raft snapshot.
 
+use bytes::Bytes;
 use heronfs_namespace::StorageError;
 use heronfs_proto::codec::decode;
 use heronfs_proto::consensus::{LogEntry, LogPosition, SnapshotMetadata};
 use heronfs_proto::index::UnixTime;
-use redb::ReadableTableMetadata;
+use redb::{ReadTransaction, ReadableTableMetadata};
 use serde::{Deserialize, Serialize};
 
 use super::applied_state::apply_commands;
@@ -27,11 +28,31 @@ impl Store {
         self.spare_copy.as_ref()
     }
 
+    pub(crate) fn has_partial_import(&self) -> bool {
+        self.has_partial_import
+    }
+
+    pub(super) fn load_spare_slot(&mut self, transaction: &ReadTransaction) -> StorageResult {
+        self.spare_copy = tables::read_spare_copy(transaction, self.get_key())?;
+        let namespace = self.get_spare_namespace();
+        let table = tables::open_if_exists(transaction, RawTable::new(namespace.table_name()))?;
+        self.has_partial_import = table.is_some() && self.spare_copy.is_none();
+        Ok(())
+    }
+
+    /// Adds the records in `data`, a page of a Raft snapshot, to the spare slot.
+    pub(crate) fn import_page(&mut self, database: &Database, data: Bytes) -> StorageResult {
+        self.has_partial_import = true;
+        let namespace = self.get_spare_namespace();
+        database.write(move |transaction| namespace.import_page(transaction, &data))
+    }
+
     pub(super) fn set_spare_copy(
         &mut self,
         database: &Database,
         copy: Option<SpareCopy>,
     ) -> StorageResult {
+        self.has_partial_import = false;
         if std::mem::replace(&mut self.spare_copy, copy.clone()).is_none() && copy.is_none() {
             return Ok(());
         }

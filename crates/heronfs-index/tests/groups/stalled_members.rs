@@ -89,6 +89,25 @@ fn peer_that_is_short_of_space_becomes_a_voter_if_no_other_can() {
 }
 
 #[test]
+fn interrupted_import_is_deleted_from_a_peer_that_is_no_longer_needed() {
+    for large_record_count in [0, u64::MAX] {
+        let mut cluster = Cluster::with_large_group(5, 11, 12);
+        cluster.catch_up_limits.large_record_count = large_record_count;
+        let voters = cluster.list_voters();
+        cluster.power_off(voters[8]);
+        wait_for_partial_snapshot(&mut cluster);
+        let learner = find_learner(&mut cluster);
+        cluster.power_off(learner);
+        cluster.wait_until_settled(9);
+        let used_bytes = cluster.peers[learner].storage.count_used_bytes();
+        cluster.start(learner);
+        cluster.run_for(seconds(5));
+        let remaining_bytes = cluster.peers[learner].storage.count_used_bytes();
+        assert!(remaining_bytes < used_bytes / 4, "{remaining_bytes} of {used_bytes}");
+    }
+}
+
+#[test]
 fn follower_whose_write_job_stalls_keeps_a_bounded_log_in_memory() {
     let mut cluster = Cluster::with_group(6, 5);
     let voters = cluster.list_voters();
