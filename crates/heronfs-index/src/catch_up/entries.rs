@@ -3,7 +3,7 @@
 //! Raft then acknowledges them to the leader of the member's term. That leader has them only if they were
 //! committed in its term or earlier, so entries from a voter with a greater term do not reach Raft.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -45,8 +45,8 @@ pub(super) struct EntryFetch {
     source: Option<Contact>,
     /// The voters whose logs lack the position.
     refused_ids: BTreeSet<PeerId>,
-    /// The last source that timed out or had no further entries.
-    silent_id: Option<PeerId>,
+    /// When each source last timed out or had no further entries.
+    drop_times: BTreeMap<PeerId, BootTime>,
     /// The position of the unanswered request, and when it was sent.
     request: Option<(LogPosition, BootTime)>,
     earliest_request: BootTime,
@@ -78,7 +78,7 @@ impl EntryFetch {
             search_start: now,
             source: None,
             refused_ids: BTreeSet::new(),
-            silent_id: None,
+            drop_times: BTreeMap::new(),
             request: None,
             earliest_request: now,
             response_bytes: RESPONSE_BYTES.start,
@@ -92,7 +92,8 @@ impl EntryFetch {
     }
 
     fn drop_source(&mut self, now: BootTime) {
-        (self.silent_id, self.search_start) = (self.source.take().map(|it| it.peer_id), now);
+        self.drop_times.extend(self.source.take().map(|it| (it.peer_id, now)));
+        self.search_start = now;
     }
 
     pub(super) fn handle_refusal(&mut self, now: BootTime, sender: Sender, position: LogPosition) {
@@ -202,7 +203,7 @@ impl EntryFetch {
         let ready =
             candidates.clone().filter(|it| *it.offer.log_indexes.end() >= index.max(min_index));
         self.source =
-            ready.map(|it| it.contact).min_by_key(|it| Some(it.peer_id) == self.silent_id);
+            ready.map(|it| it.contact).min_by_key(|it| self.drop_times.get(&it.peer_id).copied());
         let delay = match candidates.count() {
             0 if all_offers.len() >= offers.count_voters() => Duration::ZERO,
             0 => OFFER_DELAY,

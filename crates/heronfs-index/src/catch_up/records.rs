@@ -69,6 +69,8 @@ pub(super) struct RecordFetch {
     last_request_id: u64,
     window_bytes: usize,
     timeout: RequestTimeout,
+    /// By source: the number of requests that have timed out since its last response.
+    timeout_counts: BTreeMap<PeerId, u32>,
     /// The sync and the size of each imported response that is not yet durable.
     unsynced: VecDeque<(SyncNumber, usize)>,
 }
@@ -87,6 +89,7 @@ impl RecordFetch {
             last_request_id: context.host.random.random_range(0..1 << 63),
             window_bytes: WINDOW_BYTES.start,
             timeout: RequestTimeout::new(),
+            timeout_counts: BTreeMap::new(),
             unsynced: VecDeque::new(),
         }
     }
@@ -102,6 +105,7 @@ impl RecordFetch {
         let Some(request) = self.requests.remove(&request_id) else { return Ok(()) };
         let delay = context.now - request.sent_at;
         self.timeout.record_response(delay);
+        self.timeout_counts.remove(&request.source_id);
         self.window_bytes = if delay < TARGET_DELAY {
             self.window_bytes + data.len()
         } else {
@@ -181,6 +185,7 @@ impl RecordFetch {
         let now = context.now;
         for (_, request) in self.requests.extract_if(.., |_, it| context.is_due(it.deadline)) {
             self.timeout.record_timeout(now - request.sent_at);
+            *self.timeout_counts.entry(request.source_id).or_default() += 1;
             self.window_bytes = (self.window_bytes - request.max_bytes.min(self.window_bytes) / 2)
                 .max(WINDOW_BYTES.start);
             self.idle_ranges.push(request.range);
@@ -196,10 +201,14 @@ impl RecordFetch {
         while self.requests.len() < max_count
             && let Some(range) = self.idle_ranges.pop()
         {
-            let count_requests = |source: &&Contact| {
-                self.requests.values().filter(|it| it.source_id == source.peer_id).count()
+            // A source whose reads stall still makes offers, so each timeout halves its share.
+            let estimate_load = |source: &&Contact| {
+                let requests = self.requests.values().filter(|it| it.source_id == source.peer_id);
+                let timeout_count = self.timeout_counts.get(&source.peer_id).copied();
+                (requests.count() + 1)
+                    .saturating_mul(2usize.saturating_pow(timeout_count.unwrap_or(0)))
             };
-            let source = *sources.iter().min_by_key(count_requests).expect("`max_count` is not 0");
+            let source = *sources.iter().min_by_key(estimate_load).expect("`max_count` is not 0");
             let should_split = self.requests.len() + self.idle_ranges.len() + 1 < max_count;
             // A short response returns the two halves sooner.
             let max_bytes = if should_split { 0 } else { self.window_bytes / max_count }

@@ -1,7 +1,7 @@
 //! Members whose disks fill or stall while they lag, and the resources that they use on any peer.
 
 use heronfs_index::MemoryStorage;
-use heronfs_proto::consensus::AcceptedWrites;
+use heronfs_proto::consensus::{AcceptedWrites, CatchUpMessage, MessageBody};
 use heronfs_proto::index::{Attributes, Mutation};
 use heronfs_proto::path::VolumePath;
 
@@ -127,4 +127,36 @@ fn follower_whose_write_job_stalls_keeps_a_bounded_log_in_memory() {
     assert!(leader_report.applied_index > 200);
     let entry_count = report.last_position.index - report.applied_index;
     assert!(entry_count < 150, "{entry_count} entries are in memory");
+}
+
+#[test]
+fn raft_snapshot_completes_although_the_reads_of_a_source_stall() {
+    for source_index in 1..4 {
+        let mut cluster = Cluster::with_large_group(7, 5, 12);
+        cluster.make_reads_cold(5);
+        let voters = cluster.list_voters();
+        cluster.replace_disk(voters[4], MemoryStorage::default());
+        wait_for_partial_snapshot(&mut cluster);
+        cluster.link_bytes_per_second = None;
+        cluster.peers[voters[source_index]].read_latency = seconds(100_000);
+        let is_complete =
+            cluster.run_until(seconds(30), |it| it.peers[voters[4]].hosting.is_some());
+        assert!(is_complete, "the learner waits for source {source_index}");
+    }
+}
+
+#[test]
+fn entries_are_fetched_although_several_voters_fail_to_send_them() {
+    let mut cluster = Cluster::with_large_group(8, 5, 4);
+    let voters = cluster.list_voters();
+    cluster.power_off(voters[4]);
+    cluster.run_for(seconds(5));
+    cluster.write_entries(50);
+    let leader = voters[0];
+    cluster.filter = Box::new(move |source, _, body| {
+        source == leader
+            || !matches!(body, MessageBody::CatchUp { message: CatchUpMessage::Entries { .. }, .. })
+    });
+    cluster.start(voters[4]);
+    cluster.check_voters(5, 1050);
 }
