@@ -11,7 +11,7 @@ use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 
 use crate::cluster::{Cluster, SMALL_LIMITS, seconds};
-use crate::random_faults::run_seeds;
+use crate::random_faults::{StoredStates, run_seeds};
 
 const STEP_COUNT: usize = 12;
 const MAX_PEER_COUNT: usize = 22;
@@ -23,6 +23,7 @@ struct Life {
     cluster: Cluster,
     backups: Vec<Backup>,
     acknowledged: BTreeSet<String>,
+    states: StoredStates,
 }
 
 impl Life {
@@ -32,6 +33,7 @@ impl Life {
         cluster.heal();
         cluster.run_for(seconds(8));
         cluster.wait_until_settled(cluster.list_running().len().min(TARGET_VOTER_COUNT));
+        cluster.list_running().into_iter().for_each(|peer| self.states.check_disk(cluster, peer));
         let voters = cluster.list_voters();
         let copy_disk = |peer: &usize| (*peer, cluster.peers[*peer].storage.copy_synced());
         self.backups.push(voters.iter().map(copy_disk).collect());
@@ -127,7 +129,12 @@ impl Life {
 fn run_seed(seed: u64, limits: CatchUpLimits) -> usize {
     let mut cluster = Cluster::with_group(seed, 3);
     cluster.catch_up_limits = limits;
-    let mut life = Life { cluster, backups: Vec::new(), acknowledged: BTreeSet::new() };
+    let mut life = Life {
+        cluster,
+        backups: Vec::new(),
+        acknowledged: BTreeSet::new(),
+        states: StoredStates::default(),
+    };
     life.settle();
     for _ in 0..STEP_COUNT {
         match life.cluster.random.random_range(0..8) {
