@@ -154,6 +154,11 @@ impl Candidates {
         self.shortage_times.insert(peer_id, now);
     }
 
+    /// Restarts [`SHORTAGE_RETENTION`] for every peer, so that none displaces a learner in a long transfer.
+    pub(super) fn renew_shortages(&mut self, now: BootTime) {
+        self.shortage_times.values_mut().for_each(|time| *time = now);
+    }
+
     /// Returns whether `peer_id` was recently a learner that was short of space, and a peer outside
     /// `configuration` was not.
     pub(super) fn has_alternative_with_space(

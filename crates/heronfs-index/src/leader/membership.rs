@@ -272,7 +272,11 @@ impl Membership {
             let is_successor = |voter: &Contact| {
                 voter.peer_id == contact.peer_id || voter.address == contact.address
             };
-            if followers.get_disk_state(context, *member_id).accepted_writes == AcceptedWrites::All
+            let accepted_writes = followers.get_disk_state(context, *member_id).accepted_writes;
+            if accepted_writes > AcceptedWrites::None {
+                self.candidates.renew_shortages(context.now);
+            }
+            if accepted_writes == AcceptedWrites::All
                 || *member_id == context.member_id
                 || current.voters.values().any(is_successor)
             {

@@ -78,14 +78,17 @@ fn learner_whose_disk_fills_is_replaced_by_another_peer() {
 
 #[test]
 fn peer_that_is_short_of_space_becomes_a_voter_if_no_other_can() {
-    let mut cluster = Cluster::with_large_group(4, 11, 4);
+    let mut cluster = Cluster::with_large_group(4, 11, 16);
     let voters = cluster.list_voters();
     for peer in (0..11).filter(|peer| !voters.contains(peer)) {
         cluster.peers[peer].storage.set_accepted_writes(AcceptedWrites::Removals);
     }
-    cluster.link_bytes_per_second = Some(100_000.0);
+    // The transfer outlasts the time after which the leader would try the other peer again.
+    cluster.link_bytes_per_second = Some(3_000.0);
     cluster.power_off(voters[8]);
-    cluster.check_voters(9, 1000);
+    cluster.run_for(seconds(650));
+    let learner = find_learner(&mut cluster);
+    assert!(cluster.run_until(seconds(200), |cluster| cluster.peers[learner].hosting.is_some()));
 }
 
 #[test]
