@@ -97,3 +97,35 @@ difference was the decoding of the new stored encoding. Three more alternating r
 
 So warm requests are still slower, and the share of the jobs in that was not isolated. A write costs one more pass on the leader, a summary after
 each apply, and in the first 20 s of a leader, which these runs measure, a job that checks name reservations.
+
+## An independent attempt to break it
+
+No test lost a write, gave a stale read or found two states that differ.
+
+| method | extent |
+|---|---|
+| Random faults with jobs that start and end up to 1.5 s late and out of order, failed fsyncs, slow links, and states that become large during the run. Each disk's state and spare copy is compared by its bytes with all others at the same entry. | 280 seeds, 54,476 acknowledged writes |
+| Random lifecycles with delayed jobs, and up to 40 writes on each side of a forced recovery, so that kept copies and archives diverge. This variant is not in the repository. | 120 seeds, 23,470 writes |
+| 10 real peers with 15,000 files and two writers: half of them 0.2.0 with wiped indexes of both releases, a rollback, `upgrade finalize` just after a wipe, and ten rounds of kills. The states were compared after each stage. | One run before the fixes below, 1,959 writes |
+
+Reading the code for what a *stalled* peer does found six faults of liveness and bounds. Random faults could not, because each phase ends by repairing every disk.
+`stalled_members.rs` has their tests.
+
+| fault | cause | fix |
+|---|---|---|
+| A learner with a full disk made three voters' files grow by 100 KB for each write, without end. | Its probes renewed the leases. The leader's transfer had a timeout for this, and the new one had none. | The import ends after 90 s without progress, and a failed disk asks for no new one. |
+| A source kept its transaction open although its own disk was filling. | It never checked its space. | It closes the transaction when its space falls by a level. A source that was already short still serves, or a full cluster could replace no voter. |
+| One source with stalled reads stopped the import. | It still made offers, and after its timeouts it had the fewest requests. A fetch of entries alternated between two such voters. | Each timeout halves a source's share, and entries come from the voter that failed longest ago. |
+| A learner whose disk filled kept the group a voter short. | It answered heartbeats, and counted towards the target size. | The leader tries the other candidates. |
+| A follower with a stalled write job kept every new entry in memory. | Before jobs it stopped answering. Now each answer to a heartbeat made the leader send more. | It drops appends above 32 MiB, but only while it has committed entries to apply. Otherwise a new leader could never commit. |
+| An interrupted import stayed on a peer that was no longer needed. | Only the next import deleted it. | Any partial import that no transfer uses is deleted. |
+
+The first version of the fourth fix tried a full candidate again after 10 minutes. With only full candidates, a transfer that took longer could never finish. That time now
+runs only while no learner can store anything.
+
+Found by reading, and left as it is:
+
+- A source's file does not shrink after a transfer. redb reuses the pages, and a compaction would block all groups of three voters at once.
+- redb holds the lock of a part of its write buffer while it writes. Once 64 MiB are queued for a stalled disk, a read job can wait for that lock on the
+  service's thread. The voter then stops answering, as in 0.2.0. Closing the database also waits for a stalled job.
+- An import whose number of records differs from the offer counts as corruption, and discards the learner's whole database. That needs two voters with different states.
