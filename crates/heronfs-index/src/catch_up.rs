@@ -20,7 +20,7 @@ use self::records::{RecordFetch, RecordStatus};
 pub(crate) use self::source::Source;
 use crate::context::{Context, Sender};
 use crate::database::StorageResult;
-use crate::node::Node;
+use crate::node::RaftNode;
 
 /// The interval between requests for a Raft snapshot that the leader has not answered.
 const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
@@ -28,7 +28,7 @@ const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 /// Sends `message` to a member of the generation of `node`.
 pub(crate) fn send_message(
     context: &mut Context,
-    node: &Node,
+    node: &RaftNode,
     to: Contact,
     message: CatchUpMessage,
 ) {
@@ -69,7 +69,7 @@ impl CatchUp {
     pub(crate) fn handle_message(
         &mut self,
         context: &mut Context,
-        node: &mut Node,
+        node: &mut RaftNode,
         sender: Sender,
         message: CatchUpMessage,
     ) -> StorageResult {
@@ -113,7 +113,7 @@ impl CatchUp {
     pub(crate) fn run_due_work(
         &mut self,
         context: &mut Context,
-        node: &mut Node,
+        node: &mut RaftNode,
     ) -> StorageResult<bool> {
         let now = context.now;
         loop {

@@ -18,7 +18,7 @@ use raft::eraftpb::MessageType;
 
 use crate::context::Context;
 use crate::leader::HEARTBEAT_INTERVAL;
-use crate::node::Node;
+use crate::node::RaftNode;
 
 /// A heartbeat is overdue after this long.
 const HEARTBEAT_TIMEOUT: Duration = HEARTBEAT_INTERVAL.saturating_add(Duration::from_millis(500));
@@ -83,7 +83,7 @@ impl LeaderMonitor {
         }
     }
 
-    fn update_delays(&mut self, context: &Context, node: &Node) {
+    fn update_delays(&mut self, context: &Context, node: &RaftNode) {
         let (now, round_trips) = (context.now, &context.host.round_trips);
         let leader_id = self.leader_id.and_then(|id| node.get_contact(id)).map(|it| it.peer_id);
         self.leader_delay =
@@ -177,7 +177,7 @@ impl LeaderMonitor {
     pub(crate) fn check_leader(
         &mut self,
         context: &mut Context,
-        node: &mut Node,
+        node: &mut RaftNode,
         needs_leader: bool,
     ) {
         let now = context.now;

@@ -16,7 +16,7 @@ use crate::database::StorageResult;
 use crate::election::LeaderMonitor;
 use crate::election::takeover::{Takeover, build_probe, is_voter_without_leader};
 use crate::leader::{KnownTime, Leader, announce_snapshot};
-use crate::node::Node;
+use crate::node::RaftNode;
 use crate::raft_codec::{from_raft_message, to_raft_message};
 use crate::snapshot::SnapshotReceiver;
 use crate::store::{IDLE_RETAINED_BYTES, RETAINED_BYTES, Retention, Store};
@@ -34,7 +34,7 @@ const IDLE_DELAY: Duration = Duration::from_secs(10);
 
 /// A Raft node and the state of its current role.
 pub(crate) struct Instance {
-    pub(crate) node: Node,
+    pub(crate) node: RaftNode,
     pub(crate) monitor: LeaderMonitor,
     takeover: Takeover,
     /// Present while the node is the leader.
@@ -59,7 +59,7 @@ impl Instance {
         configuration: Configuration,
     ) -> StorageResult<Self> {
         Ok(Self {
-            node: Node::new(context.member_id, store, configuration)?,
+            node: RaftNode::new(context.member_id, store, configuration)?,
             monitor: LeaderMonitor::new(context.now),
             takeover: Takeover::default(),
             leader: None,
@@ -91,7 +91,7 @@ impl Instance {
     /// Returns the entry that a tentative read waits for, or `None` if this member is not a voter
     /// that has caught up. Only the entries that [`APPLY_DELAY`] holds back are worth waiting for.
     pub(crate) fn get_tentative_read_index(&self) -> Option<u64> {
-        let Node { raft, configuration, .. } = &self.node;
+        let RaftNode { raft, configuration, .. } = &self.node;
         let applied_index = self.node.get_applied_index();
         (configuration.is_voter(MemberId(raft.id)) && applied_index >= configuration.position.index)
             .then(|| raft.raft_log.committed.min(applied_index + MAX_DELAYED_COUNT))

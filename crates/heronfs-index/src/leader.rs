@@ -35,7 +35,7 @@ use self::proposals::Proposals;
 use self::three_voters::find_blocking_voter;
 pub(crate) use self::three_voters::{is_change_incomplete, list_sets_of_three};
 use crate::context::{Context, Sender};
-use crate::node::Node;
+use crate::node::RaftNode;
 use crate::recovery::quorum::is_counted;
 use crate::snapshot::{SnapshotSender, TransferStatus};
 use crate::store::PendingRead;
@@ -68,7 +68,7 @@ pub(crate) struct Leader {
 }
 
 impl Leader {
-    pub(crate) fn new(now: BootTime, node: &Node, known_time: Option<KnownTime>) -> Self {
+    pub(crate) fn new(now: BootTime, node: &RaftNode, known_time: Option<KnownTime>) -> Self {
         Self {
             term: node.raft.term,
             followers: Followers::new(now, node),
@@ -96,7 +96,7 @@ impl Leader {
     }
 
     /// Returns whether the group cannot count a new peer until a failed voter returns.
-    pub(crate) fn has_blocking_voter(&self, now: BootTime, node: &Node) -> bool {
+    pub(crate) fn has_blocking_voter(&self, now: BootTime, node: &RaftNode) -> bool {
         find_blocking_voter(now, node, &self.followers).is_some()
     }
 
@@ -107,7 +107,7 @@ impl Leader {
     }
 
     /// Returns the index after which responsive members still need the log.
-    pub(crate) fn get_required_index(&self, now: BootTime, node: &Node) -> u64 {
+    pub(crate) fn get_required_index(&self, now: BootTime, node: &RaftNode) -> u64 {
         let members = node.configuration.list_members().map(|(member_id, _)| member_id);
         let get_index = |member_id| match self.snapshots.get(&member_id) {
             Some(sender) => sender.metadata.position.index,
@@ -121,7 +121,7 @@ impl Leader {
     pub(crate) fn handle_state(
         &mut self,
         context: &mut Context,
-        node: &Node,
+        node: &RaftNode,
         sender: Sender,
         state: &MemberState,
     ) {
@@ -164,7 +164,7 @@ impl Leader {
     pub(crate) fn handle_configuration_change(
         &mut self,
         context: &mut Context,
-        node: &Node,
+        node: &RaftNode,
         previous: &Configuration,
     ) {
         let configuration = &node.configuration;
@@ -188,7 +188,7 @@ impl Leader {
     pub(crate) fn start_snapshot(
         &mut self,
         context: &mut Context,
-        node: &Node,
+        node: &RaftNode,
         member_id: MemberId,
         contact: Contact,
     ) {
@@ -214,7 +214,7 @@ impl Leader {
         }
     }
 
-    pub(crate) fn run_due_work(&mut self, context: &mut Context, node: &mut Node) {
+    pub(crate) fn run_due_work(&mut self, context: &mut Context, node: &mut RaftNode) {
         self.followers.delay =
             context.host.round_trips.get_median_delay(context.now, &node.configuration, None);
         // A clone of this peer can replace it. Raft panics if a leader then commits an entry.
@@ -250,7 +250,7 @@ impl Leader {
         self.followers.send_heartbeats(context, node);
     }
 
-    fn advance_snapshots(&mut self, context: &mut Context, node: &mut Node) {
+    fn advance_snapshots(&mut self, context: &mut Context, node: &mut RaftNode) {
         for (member_id, mut sender) in std::mem::take(&mut self.snapshots) {
             match sender.send_pages(context) {
                 TransferStatus::Running => drop(self.snapshots.insert(member_id, sender)),
@@ -263,7 +263,7 @@ impl Leader {
         }
     }
 
-    fn propose_maintenance(&mut self, context: &mut Context, node: &mut Node) {
+    fn propose_maintenance(&mut self, context: &mut Context, node: &mut RaftNode) {
         if context.now < self.next_maintenance
             || node.store().summary().index < self.maintenance_index
             || !node.has_applied_current_term()
@@ -295,7 +295,7 @@ impl Leader {
 /// Returns whether a member has applied an entry that the leader's log contradicts, which is
 /// possible after a forced recovery. For an entry before the leader's log, the member gets a Raft
 /// snapshot, unless an archive has that entry.
-fn has_diverged(node: &Node, applied: LogPosition) -> bool {
+fn has_diverged(node: &RaftNode, applied: LogPosition) -> bool {
     let log = node.store().log();
     applied.index >= log.get_compacted_position().index
         && node.raft.raft_log.term(applied.index).ok() != Some(applied.term)

@@ -89,7 +89,7 @@ fn build_snapshot(position: LogPosition, configuration: &Configuration) -> Snaps
 }
 
 /// A Raft member.
-pub(crate) struct Node {
+pub(crate) struct RaftNode {
     pub(crate) raft: Raft<RaftStorage>,
     /// The configuration in effect. It is ahead of the log until a new member has caught up.
     pub(crate) configuration: Configuration,
@@ -97,7 +97,7 @@ pub(crate) struct Node {
     extra_contacts: BTreeMap<MemberId, Contact>,
 }
 
-impl Node {
+impl RaftNode {
     /// Starts a follower in the generation of `configuration`.
     pub(crate) fn new(
         member_id: MemberId,

@@ -17,7 +17,7 @@ use redb::ReadTransaction;
 use crate::backend::ReadAhead;
 use crate::context::{Context, Sender};
 use crate::database::{Pending, StorageResult, SyncNumber};
-use crate::node::Node;
+use crate::node::RaftNode;
 use crate::store::StateSummary;
 
 /// The approximate size of a page, unless the window is smaller.
@@ -73,7 +73,7 @@ pub(crate) struct SnapshotSender {
 impl SnapshotSender {
     pub(crate) fn new(
         context: &mut Context,
-        node: &Node,
+        node: &RaftNode,
         member_id: MemberId,
         contact: Contact,
     ) -> Self {
@@ -194,7 +194,7 @@ impl SnapshotReceiver {
     pub(crate) fn handle_page(
         &mut self,
         context: &mut Context,
-        node: &mut Node,
+        node: &mut RaftNode,
         sender: Sender,
         page: SnapshotPage,
     ) -> StorageResult {
@@ -225,7 +225,7 @@ impl SnapshotReceiver {
     pub(crate) fn acknowledge_pages(
         &mut self,
         context: &mut Context,
-        node: &mut Node,
+        node: &mut RaftNode,
     ) -> StorageResult {
         if let Some(summary) = self.last_page.as_ref().and_then(|page| page.2.take_value())
             && let Some((term, metadata, _)) = self.last_page.take()

@@ -16,7 +16,7 @@ use super::send_message;
 use crate::backend::ReadAhead;
 use crate::context::{Context, Sender};
 use crate::database::{Pending, StorageResult, SyncNumber};
-use crate::node::Node;
+use crate::node::RaftNode;
 use crate::store::StateSummary;
 
 /// The range of the size of a response. It doubles if one arrives within the delay, and halves otherwise.
@@ -63,12 +63,12 @@ pub(super) struct EntryFetch {
 }
 
 /// Returns the position of the spare copy, unless the member's own log is at least as far.
-fn get_copy_position(node: &Node) -> Option<LogPosition> {
+fn get_copy_position(node: &RaftNode) -> Option<LogPosition> {
     let position = node.store().spare_copy()?.metadata.position;
     (position > node.get_commit_position()).then_some(position)
 }
 
-fn get_position(node: &Node) -> LogPosition {
+fn get_position(node: &RaftNode) -> LogPosition {
     get_copy_position(node).unwrap_or_else(|| node.get_commit_position())
 }
 
@@ -106,7 +106,7 @@ impl EntryFetch {
     pub(super) fn handle_entries(
         &mut self,
         context: &mut Context,
-        node: &mut Node,
+        node: &mut RaftNode,
         position: LogPosition,
         entries: Vec<LogEntry>,
         term: u64,
@@ -142,7 +142,7 @@ impl EntryFetch {
     pub(super) fn poll_status(
         &mut self,
         context: &mut Context,
-        node: &mut Node,
+        node: &mut RaftNode,
         offers: &mut Offers,
         min_index: u64,
     ) -> StorageResult<EntryStatus> {
@@ -190,7 +190,7 @@ impl EntryFetch {
     fn select_source(
         &mut self,
         context: &mut Context,
-        node: &Node,
+        node: &RaftNode,
         offers: &Offers,
         index: u64,
         min_index: u64,
@@ -216,7 +216,7 @@ impl EntryFetch {
     fn install_copy(
         &mut self,
         context: &mut Context,
-        node: &mut Node,
+        node: &mut RaftNode,
     ) -> StorageResult<EntryStatus> {
         let Some(copy) = node.store().spare_copy().filter(|_| get_copy_position(node).is_some())
         else {

@@ -9,7 +9,7 @@ use rand::RngExt;
 
 use super::send_message;
 use crate::context::{Context, Sender};
-use crate::node::Node;
+use crate::node::RaftNode;
 
 /// The interval between probes while the member has no source, and once it has one.
 const SEARCH_INTERVAL: Duration = Duration::from_millis(100);
@@ -56,7 +56,7 @@ impl Offers {
     }
 
     /// Returns the recent offers, the best source first. The leader is last, because it has the most work.
-    pub(super) fn list_offers(&self, now: BootTime, node: &Node) -> Vec<&VoterOffer> {
+    pub(super) fn list_offers(&self, now: BootTime, node: &RaftNode) -> Vec<&VoterOffer> {
         let leader = node.get_leader_contact();
         let recent = self.offers.values().filter(|offer| now - offer.time < OFFER_TIMEOUT);
         let mut offers = Vec::from_iter(recent);
@@ -71,7 +71,7 @@ impl Offers {
     pub(super) fn send_probes(
         &mut self,
         context: &mut Context,
-        node: &Node,
+        node: &RaftNode,
         (search_start, is_searching): (BootTime, bool),
         log_index: u64,
         get_snapshot_index: impl Fn(PeerId) -> Option<u64>,

@@ -16,7 +16,7 @@ use super::offers::{Offers, RequestTimeout, VoterOffer};
 use super::send_message;
 use crate::context::Context;
 use crate::database::{StorageResult, SyncNumber};
-use crate::node::Node;
+use crate::node::RaftNode;
 use crate::store::SpareCopy;
 
 /// The number of voters that keep the Raft snapshot open. Their files grow with each write meanwhile.
@@ -97,7 +97,7 @@ impl RecordFetch {
     pub(super) fn handle_records(
         &mut self,
         context: &mut Context,
-        node: &mut Node,
+        node: &mut RaftNode,
         request_id: u64,
         data: Bytes,
         remaining_ranges: Vec<KeyRange>,
@@ -121,7 +121,7 @@ impl RecordFetch {
     pub(super) fn poll_status(
         &mut self,
         context: &mut Context,
-        node: &mut Node,
+        node: &mut RaftNode,
         offers: &mut Offers,
     ) -> StorageResult<RecordStatus> {
         let is_searching = self.snapshot.is_none()
@@ -163,7 +163,7 @@ impl RecordFetch {
         Ok(RecordStatus::Ended)
     }
 
-    fn select_sources(&mut self, context: &mut Context, node: &Node, offers: &Offers) {
+    fn select_sources(&mut self, context: &mut Context, node: &RaftNode, offers: &Offers) {
         let leader = node
             .get_leader_contact()
             .filter(|_| !context.is_due(self.start + SELECTION_TIME.start));
@@ -181,7 +181,7 @@ impl RecordFetch {
     }
 
     /// Repeats the requests that have timed out, and fills the window.
-    fn send_requests(&mut self, context: &mut Context, node: &Node, sources: &[Contact]) {
+    fn send_requests(&mut self, context: &mut Context, node: &RaftNode, sources: &[Contact]) {
         let now = context.now;
         for (_, request) in self.requests.extract_if(.., |_, it| context.is_due(it.deadline)) {
             self.timeout.record_timeout(now - request.sent_at);

@@ -19,7 +19,7 @@ use super::send_message;
 use crate::backend::ReadAhead;
 use crate::context::{Context, Sender};
 use crate::database::{Pending, StorageResult};
-use crate::node::Node;
+use crate::node::RaftNode;
 use crate::store::{ArchiveLimits, StateSummary};
 
 /// A Raft snapshot stays open for this long without a lease, so that its member can select the sources.
@@ -98,7 +98,7 @@ pub(crate) struct Source {
 
 impl Source {
     /// Returns the last entry that may be applied before [`Self::run_due_work`] opens a Raft snapshot.
-    pub(crate) fn get_apply_limit(&self, node: &Node) -> u64 {
+    pub(crate) fn get_apply_limit(&self, node: &RaftNode) -> u64 {
         let indexes = self.snapshots.range(node.get_applied_index()..);
         let mut waiting = indexes.filter(|(_, (state, _))| matches!(state, SnapshotState::Waiting));
         waiting.next().map_or(u64::MAX, |(index, _)| *index)
@@ -112,7 +112,7 @@ impl Source {
     pub(crate) fn handle_message(
         &mut self,
         context: &mut Context,
-        node: &Node,
+        node: &RaftNode,
         sender: Sender,
         message: &CatchUpMessage,
     ) {
@@ -165,7 +165,7 @@ impl Source {
     fn send_entries(
         &mut self,
         context: &mut Context,
-        node: &Node,
+        node: &RaftNode,
         to: Contact,
         position: LogPosition,
         max_bytes: usize,
@@ -190,7 +190,11 @@ impl Source {
     }
 
     /// Opens and closes Raft snapshots, sends responses, and bounds the archive.
-    pub(crate) fn run_due_work(&mut self, context: &mut Context, node: &mut Node) -> StorageResult {
+    pub(crate) fn run_due_work(
+        &mut self,
+        context: &mut Context,
+        node: &mut RaftNode,
+    ) -> StorageResult {
         self.leases.retain(|_, lease| !context.is_due(lease.deadline));
         let accepted_writes = context.host.disk.get_accepted_writes();
         self.snapshots.retain(|index, (state, deadline)| {
@@ -218,7 +222,7 @@ impl Source {
         node.store_mut().trim_archive(&context.host.database, limits)
     }
 
-    fn get_archive_limits(&self, context: &Context, node: &Node) -> ArchiveLimits {
+    fn get_archive_limits(&self, context: &Context, node: &RaftNode) -> ArchiveLimits {
         let has_space = context.host.disk.has_space();
         let record_count = node.store().summary().record_count;
         // A restarted peer learns the feature level late. That must not delete its archive.
@@ -239,7 +243,7 @@ impl Source {
 }
 
 /// Opens the state after the entries that `node` has queued for the database.
-fn open_snapshot(context: &Context, node: &Node) -> Pending<Snapshot> {
+fn open_snapshot(context: &Context, node: &RaftNode) -> Pending<Snapshot> {
     let (store, namespace) = (node.store(), node.store().get_namespace());
     let metadata = store.get_snapshot_metadata().expect("a source has a log");
     let accepted_writes = context.host.disk.get_accepted_writes();

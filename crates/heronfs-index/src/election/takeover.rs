@@ -10,7 +10,7 @@ use heronfs_proto::consensus::{MIN_VOTER_COUNT, MemberState, MessageBody};
 use raft::eraftpb::{Message, MessageType};
 
 use crate::context::{Context, Sender};
-use crate::node::Node;
+use crate::node::RaftNode;
 use crate::raft_codec::{from_raft_message, to_raft_entry};
 
 /// The third voter must answer without a leader for this long.
@@ -31,7 +31,11 @@ pub(crate) struct Takeover {
 }
 
 /// Returns whether the follower `node` could lead `sender`, which is one of three voters and has no leader.
-pub(crate) fn is_voter_without_leader(node: &Node, sender: Sender, state: &MemberState) -> bool {
+pub(crate) fn is_voter_without_leader(
+    node: &RaftNode,
+    sender: Sender,
+    state: &MemberState,
+) -> bool {
     let configuration = &node.configuration;
     configuration.voters.len() == MIN_VOTER_COUNT
         && configuration.has_voter_on(sender.contact.peer_id)
@@ -44,7 +48,7 @@ pub(crate) fn is_voter_without_leader(node: &Node, sender: Sender, state: &Membe
 ///
 /// A new leader commits the uncommitted entries, on two peers if they do not reach the third. So the
 /// probe carries them, in an append for no member, which the recipient answers with its state.
-pub(crate) fn build_probe(node: &Node) -> MessageBody {
+pub(crate) fn build_probe(node: &RaftNode) -> MessageBody {
     let (log, mut entries, mut byte_count) = (node.store().log(), Vec::new(), 0);
     for entry in (node.raft.raft_log.committed + 1..).map_while(|index| log.get_entry(index)) {
         entries.push(to_raft_entry(0, entry.clone()));
@@ -63,7 +67,7 @@ pub(crate) fn build_probe(node: &Node) -> MessageBody {
 
 impl Takeover {
     /// Permits the next takeover at once if the leader `node` has reached every voter.
-    pub(crate) fn check_success(&mut self, node: &Node) {
+    pub(crate) fn check_success(&mut self, node: &RaftNode) {
         let is_current = |id| node.get_matched_index(id) >= node.raft.raft_log.last_index();
         if node.configuration.list_voters().all(|(id, _)| is_current(id)) {
             *self = Self::default();
@@ -71,7 +75,7 @@ impl Takeover {
     }
 
     /// Records the answer of such a voter, and campaigns once it is due.
-    pub(crate) fn record_answer(&mut self, context: &mut Context, node: &mut Node) {
+    pub(crate) fn record_answer(&mut self, context: &mut Context, node: &mut RaftNode) {
         let now = context.now;
         let recent = self.answer_times.filter(|(_, last)| now - *last <= MAX_ANSWER_INTERVAL);
         let first = recent.map_or(now, |(first, _)| first);

@@ -10,7 +10,7 @@ use raft::eraftpb::MessageType;
 use super::followers::Followers;
 use crate::catch_up::send_message;
 use crate::context::Context;
-use crate::node::Node;
+use crate::node::RaftNode;
 
 /// Raft tries to replicate to such a member again after this long, and so repeats the request.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -23,7 +23,7 @@ impl CatchUps {
     pub(super) fn send_start(
         &mut self,
         context: &mut Context,
-        node: &Node,
+        node: &RaftNode,
         member_id: MemberId,
         contact: Contact,
     ) {
@@ -41,7 +41,7 @@ impl CatchUps {
     pub(super) fn retry_replication(
         &mut self,
         context: &mut Context,
-        node: &mut Node,
+        node: &mut RaftNode,
         followers: &mut Followers,
     ) {
         let now = context.now;
@@ -54,7 +54,7 @@ impl CatchUps {
 
 /// Makes the voters open a Raft snapshot for `member_id`. This message precedes every later commit index
 /// on the connection, so a follower has not applied more, unless an earlier leader had committed that.
-pub(crate) fn announce_snapshot(context: &mut Context, node: &Node, member_id: MemberId) {
+pub(crate) fn announce_snapshot(context: &mut Context, node: &RaftNode, member_id: MemberId) {
     let Some(contact) = node.configuration.get_contact(member_id) else { return };
     if !node.is_leader() {
         return;

@@ -12,7 +12,7 @@ use heronfs_proto::{BootTime, Identity};
 
 use super::followers::{Followers, HEARTBEAT_INTERVAL, is_write_quorum};
 use crate::context::Context;
-use crate::node::Node;
+use crate::node::RaftNode;
 
 /// While the time is ahead of the median, it loses one part in this many.
 const SLEW_DIVISOR: u32 = 10;
@@ -97,7 +97,7 @@ impl Clock {
     }
 
     /// Returns whether the state lacks a step that the log has.
-    pub(super) fn has_unapplied_skip(&self, node: &Node) -> bool {
+    pub(super) fn has_unapplied_skip(&self, node: &RaftNode) -> bool {
         node.store().summary().index < self.skip_index
     }
 
@@ -112,7 +112,12 @@ impl Clock {
     }
 
     /// Call it in each pass, before any command is built.
-    pub(super) fn update(&mut self, context: &mut Context, node: &Node, followers: &mut Followers) {
+    pub(super) fn update(
+        &mut self,
+        context: &mut Context,
+        node: &RaftNode,
+        followers: &mut Followers,
+    ) {
         // Until then the state may lack the last command.
         if !node.has_applied_current_term() {
             return;
@@ -182,7 +187,7 @@ impl Clock {
     }
 
     /// Proposes the last result of [`Self::build_command`], and returns its index.
-    pub(super) fn propose_command(&mut self, node: &mut Node, command: &Command) -> u64 {
+    pub(super) fn propose_command(&mut self, node: &mut RaftNode, command: &Command) -> u64 {
         (self.time, self.elapsed) = (Some(get_next_instant(command.time)), Duration::ZERO);
         let index = node.propose_command(command);
         let previous_time = std::mem::replace(&mut self.command_time, command.time);
@@ -196,7 +201,7 @@ impl Clock {
 /// Returns the time that the voters with `has_reading` give, if they suffice for a write.
 fn select_time(
     context: &Context,
-    node: &Node,
+    node: &RaftNode,
     followers: &Followers,
     earliest: UnixTime,
     expected: UnixTime,

@@ -13,7 +13,7 @@ use super::followers::Followers;
 use super::proposals::Proposals;
 use super::three_voters::list_sets_of_three;
 use crate::context::Context;
-use crate::node::Node;
+use crate::node::RaftNode;
 
 /// A voter lags if it has not stored an entry after this long. The timeout grows through the range
 /// with its fsync latency.
@@ -39,7 +39,7 @@ impl CommitQuorum {
     pub(super) fn update(
         &mut self,
         context: &mut Context,
-        node: &mut Node,
+        node: &mut RaftNode,
         followers: &Followers,
         proposals: &Proposals,
     ) {
@@ -62,7 +62,7 @@ impl CommitQuorum {
     fn has_lagging_voter(
         &mut self,
         context: &mut Context,
-        node: &Node,
+        node: &RaftNode,
         followers: &Followers,
     ) -> bool {
         let list_voters_below = |index| {

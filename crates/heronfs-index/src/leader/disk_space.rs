@@ -6,12 +6,12 @@ use heronfs_proto::index::{Condition, IndexRequest, Mutation, UploadRequest};
 
 use super::followers::{Followers, is_write_quorum};
 use crate::context::Context;
-use crate::node::Node;
+use crate::node::RaftNode;
 
 /// Returns the writes that enough voters can store for an acknowledgement.
 pub(super) fn get_accepted_writes(
     context: &Context,
-    node: &Node,
+    node: &RaftNode,
     followers: &Followers,
 ) -> AcceptedWrites {
     let is_accepted = |writes: &AcceptedWrites| {

@@ -12,7 +12,7 @@ use heronfs_proto::{BootTime, PeerId};
 
 use super::three_voters::covers_sets_of_three;
 use crate::context::{Context, Sender};
-use crate::node::Node;
+use crate::node::RaftNode;
 use crate::raft_codec::set_round;
 
 /// The interval between heartbeats in an idle group.
@@ -64,14 +64,14 @@ pub(crate) struct Followers {
 }
 
 impl Followers {
-    pub(super) fn new(now: BootTime, node: &Node) -> Self {
+    pub(super) fn new(now: BootTime, node: &RaftNode) -> Self {
         let mut followers =
             Self { members: BTreeMap::new(), round: 0, next_broadcast: now, delay: Duration::ZERO };
         followers.update_members(now, node);
         followers
     }
 
-    pub(super) fn update_members(&mut self, now: BootTime, node: &Node) {
+    pub(super) fn update_members(&mut self, now: BootTime, node: &RaftNode) {
         self.members.retain(|member_id, _| node.configuration.get_contact(*member_id).is_some());
         let members = node.configuration.list_members();
         for (member_id, contact) in members.filter(|(member_id, _)| member_id.0 != node.raft.id) {
@@ -193,7 +193,7 @@ impl Followers {
     pub(super) fn list_wall_times(
         &self,
         context: &Context,
-        node: &Node,
+        node: &RaftNode,
         predicate: impl Fn(MemberId) -> bool,
     ) -> Vec<UnixTime> {
         let voters = self
@@ -209,12 +209,12 @@ impl Followers {
         BTreeMap::from_iter(times.chain([own_time])).into_values().collect()
     }
 
-    pub(super) fn has_lost_quorum(&self, context: &Context, node: &Node) -> bool {
+    pub(super) fn has_lost_quorum(&self, context: &Context, node: &RaftNode) -> bool {
         let timeout = QUORUM_TIMEOUT + DELAYS_PER_TIMEOUT * self.delay;
         !node.configuration.has_quorum(|id| self.measure_silence(context.now, id) < timeout)
     }
 
-    pub(super) fn send_heartbeats(&mut self, context: &mut Context, node: &mut Node) {
+    pub(super) fn send_heartbeats(&mut self, context: &mut Context, node: &mut RaftNode) {
         let is_broadcast = context.poll_interval(&mut self.next_broadcast, HEARTBEAT_INTERVAL);
         self.round += u64::from(is_broadcast);
         let mut recipient_ids = BTreeSet::new();
@@ -241,13 +241,13 @@ impl Followers {
 
 /// Returns whether the voters that satisfy `predicate` suffice to acknowledge a write: they are a
 /// quorum, and are on at least [`MIN_VOTER_COUNT`] distinct peers.
-pub(super) fn is_write_quorum(node: &Node, predicate: impl Fn(MemberId) -> bool) -> bool {
+pub(super) fn is_write_quorum(node: &RaftNode, predicate: impl Fn(MemberId) -> bool) -> bool {
     node.configuration.has_quorum(&predicate) && has_enough_peers(node, predicate)
 }
 
 /// Returns whether the voters that satisfy `predicate` are on [`MIN_VOTER_COUNT`] distinct peers,
 /// also within each set of a joint configuration.
-pub(super) fn has_enough_peers(node: &Node, predicate: impl Fn(MemberId) -> bool) -> bool {
+pub(super) fn has_enough_peers(node: &RaftNode, predicate: impl Fn(MemberId) -> bool) -> bool {
     let voters = node.configuration.list_voters().filter(|(member_id, _)| predicate(*member_id));
     voters.map(|(_, contact)| contact.peer_id).collect::<BTreeSet<_>>().len() >= MIN_VOTER_COUNT
         && covers_sets_of_three(node, predicate)

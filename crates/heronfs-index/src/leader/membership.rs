@@ -19,7 +19,7 @@ use super::followers::Followers;
 use super::three_voters::{can_begin_change, is_change_incomplete};
 use super::transfer::LeadershipTransfer;
 use crate::context::{Context, Sender};
-use crate::node::Node;
+use crate::node::RaftNode;
 use crate::recovery::quorum::{TOLERATED_DISK_COUNT, count_required_replies};
 
 /// The time that an invited peer has to answer before the next one is invited.
@@ -91,7 +91,7 @@ impl Membership {
     pub(crate) fn update_swarm(
         &mut self,
         context: &Context,
-        node: &Node,
+        node: &RaftNode,
         swarm: Vec<Arc<PeerInfo>>,
     ) {
         self.candidates.update_swarm(context, &node.configuration, swarm);
@@ -127,7 +127,7 @@ impl Membership {
     pub(super) fn propose_changes(
         &mut self,
         context: &mut Context,
-        node: &mut Node,
+        node: &mut RaftNode,
         followers: &mut Followers,
     ) {
         let now = context.now;
@@ -179,7 +179,7 @@ impl Membership {
     fn classify_members(
         &self,
         context: &Context,
-        node: &Node,
+        node: &RaftNode,
         followers: &Followers,
     ) -> MemberHealths {
         let classify =
@@ -202,7 +202,7 @@ impl Membership {
     fn plan_promotion(
         &self,
         context: &Context,
-        node: &Node,
+        node: &RaftNode,
         healths: &MemberHealths,
         can_promote: bool,
     ) -> Option<Configuration> {
@@ -263,7 +263,7 @@ impl Membership {
     fn drop_full_learners(
         &mut self,
         context: &Context,
-        node: &Node,
+        node: &RaftNode,
         followers: &Followers,
     ) -> Option<Configuration> {
         let current = &node.configuration;
@@ -292,7 +292,7 @@ impl Membership {
     fn plan_learners(
         &mut self,
         context: &mut Context,
-        node: &Node,
+        node: &RaftNode,
         followers: &Followers,
         healths: &MemberHealths,
     ) -> Option<Configuration> {
@@ -395,7 +395,7 @@ impl Membership {
     fn plan_departures(
         &mut self,
         context: &mut Context,
-        node: &Node,
+        node: &RaftNode,
         followers: &Followers,
         healths: &MemberHealths,
         can_promote: bool,

@@ -14,7 +14,7 @@ use super::disk_space::{describe_shortage, get_accepted_writes};
 use super::followers::{Followers, has_enough_peers, is_write_quorum};
 use super::three_voters::find_blocking_voter;
 use crate::context::{Context, Sender};
-use crate::node::Node;
+use crate::node::RaftNode;
 use crate::store::PendingRead;
 
 /// A write is refused if too few voters answer a heartbeat within this time.
@@ -54,7 +54,7 @@ struct Barrier {
 }
 
 impl Barrier {
-    fn new(now: BootTime, node: &Node, followers: &mut Followers) -> Self {
+    fn new(now: BootTime, node: &RaftNode, followers: &mut Followers) -> Self {
         Self { round: followers.request_round(now), commit_index: node.raft.raft_log.committed }
     }
 }
@@ -85,7 +85,7 @@ enum Admission {
 }
 
 impl QueuedRequest {
-    fn poll_query(&mut self, context: &Context, node: &Node) -> Admission {
+    fn poll_query(&mut self, context: &Context, node: &RaftNode) -> Admission {
         let IndexRequest::Query { query, .. } = &self.request else {
             unreachable!("`request` is a query")
         };
@@ -106,7 +106,7 @@ impl QueuedRequest {
     fn poll_reservation_check(
         &mut self,
         context: &Context,
-        node: &Node,
+        node: &RaftNode,
         clock: &Clock,
     ) -> Admission {
         self.reservation_check.take_if(|(time, _)| clock.has_skipped_since(*time));
@@ -214,7 +214,7 @@ impl Proposals {
     pub(super) fn process_pending(
         &mut self,
         context: &mut Context,
-        node: &mut Node,
+        node: &mut RaftNode,
         followers: &mut Followers,
         clock: &mut Clock,
     ) {
@@ -238,7 +238,7 @@ impl Proposals {
 
     /// Broadcasts the commit index: at once if a follower needs it for a read. Otherwise the next
     /// write probably carries it, which saves two messages for each follower.
-    fn announce_commit(&mut self, context: &mut Context, node: &mut Node) {
+    fn announce_commit(&mut self, context: &mut Context, node: &mut RaftNode) {
         if self.announced_index >= node.raft.raft_log.committed {
             return;
         }
@@ -249,12 +249,12 @@ impl Proposals {
         }
     }
 
-    fn broadcast_log(&mut self, node: &mut Node) {
+    fn broadcast_log(&mut self, node: &mut RaftNode) {
         (self.announced_index, self.announcement_deadline) = (node.raft.raft_log.committed, None);
         node.raft.bcast_append();
     }
 
-    fn answer_reads(&mut self, context: &mut Context, node: &Node, followers: &mut Followers) {
+    fn answer_reads(&mut self, context: &mut Context, node: &RaftNode, followers: &mut Followers) {
         while let Some(&(Origin { sender, token }, Some(barrier))) = self.reads.front() {
             if !node.configuration.has_quorum(|id| followers.has_answered(id, barrier.round)) {
                 return followers.retry_round(context, barrier.round);
@@ -275,7 +275,7 @@ impl Proposals {
     fn admit_requests(
         &mut self,
         context: &mut Context,
-        node: &mut Node,
+        node: &mut RaftNode,
         followers: &mut Followers,
         clock: &mut Clock,
     ) {
@@ -358,7 +358,7 @@ impl Proposals {
     }
 
     /// Answers the applied requests whose entries are on enough peers.
-    fn send_replies(&mut self, context: &mut Context, node: &Node) {
+    fn send_replies(&mut self, context: &mut Context, node: &RaftNode) {
         while let Some(entry) = self.replies.first_entry()
             && *entry.key() <= node.store().summary().index
         {
@@ -377,7 +377,7 @@ impl Proposals {
     }
 }
 
-fn describe_refusal(now: BootTime, node: &Node, followers: &Followers) -> String {
+fn describe_refusal(now: BootTime, node: &RaftNode, followers: &Followers) -> String {
     match find_blocking_voter(now, node, followers) {
         Some(voter) => format!(
             "voter {} is unreachable, and an index on {MIN_VOTER_COUNT} peers needs all of them to \

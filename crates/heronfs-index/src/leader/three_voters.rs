@@ -9,7 +9,7 @@ use heronfs_proto::consensus::{Configuration, MIN_VOTER_COUNT, MemberId, Members
 use heronfs_proto::{BootTime, Contact};
 
 use super::followers::Followers;
-use crate::node::Node;
+use crate::node::RaftNode;
 
 /// Returns the sets of voters in `configuration` that have three.
 pub(crate) fn list_sets_of_three(configuration: &Configuration) -> impl Iterator<Item = &Members> {
@@ -25,7 +25,7 @@ fn is_new_peer(voters: &Members, contact: Contact) -> bool {
 /// A peer whose data directory was wiped returns with a new ID, so a new peer at a voter's address
 /// stands for that voter, which is then one of the two bad disks.
 fn find_voter_without(
-    node: &Node,
+    node: &RaftNode,
     voters: &Members,
     predicate: impl Fn(MemberId) -> bool,
 ) -> Option<Contact> {
@@ -40,14 +40,14 @@ fn find_voter_without(
 }
 
 /// Returns whether the voters that satisfy `predicate` are on every peer of each set of three.
-pub(super) fn covers_sets_of_three(node: &Node, predicate: impl Fn(MemberId) -> bool) -> bool {
+pub(super) fn covers_sets_of_three(node: &RaftNode, predicate: impl Fn(MemberId) -> bool) -> bool {
     let is_counted = |id| node.configuration.is_voter(id) && predicate(id);
     list_sets_of_three(&node.configuration)
         .all(|voters| find_voter_without(node, voters, is_counted).is_none())
 }
 
 /// Returns whether a voter in a set of three lacks the configuration or fails `predicate`.
-fn has_lagging_voter(node: &Node, predicate: impl Fn(MemberId) -> bool) -> bool {
+fn has_lagging_voter(node: &RaftNode, predicate: impl Fn(MemberId) -> bool) -> bool {
     let is_current =
         |id| node.get_matched_index(id) >= node.configuration.position.index && predicate(id);
     list_sets_of_three(&node.configuration)
@@ -56,20 +56,20 @@ fn has_lagging_voter(node: &Node, predicate: impl Fn(MemberId) -> bool) -> bool 
 
 /// Returns whether a joint configuration is not yet on all peers of each set of three. Until it is, the
 /// leader does not leave it.
-pub(crate) fn is_change_incomplete(node: &Node) -> bool {
+pub(crate) fn is_change_incomplete(node: &RaftNode) -> bool {
     !node.configuration.outgoing_voters.is_empty() && has_lagging_voter(node, |_| true)
 }
 
 /// Returns whether a change that starts now is likely to reach all three peers. This is not needed
 /// for safety, but an incomplete change cannot add the new incarnation of a restarted voter.
-pub(super) fn can_begin_change(now: BootTime, node: &Node, followers: &Followers) -> bool {
+pub(super) fn can_begin_change(now: BootTime, node: &RaftNode, followers: &Followers) -> bool {
     !has_lagging_voter(node, |id| followers.is_responsive(now, id))
 }
 
 /// Returns the failed voter whose absence keeps a new peer from being counted for writes.
 pub(super) fn find_blocking_voter(
     now: BootTime,
-    node: &Node,
+    node: &RaftNode,
     followers: &Followers,
 ) -> Option<Contact> {
     list_sets_of_three(&node.configuration).find_map(|voters| {

@@ -11,7 +11,7 @@ use super::followers::Followers;
 use super::membership::{Health, MemberHealths};
 use super::slow_disks::SlowDisks;
 use crate::context::Context;
-use crate::node::Node;
+use crate::node::RaftNode;
 
 /// A transfer, which pauses writes, is abandoned after this long. The timeout grows through the
 /// range with the fsync latency of the successor.
@@ -26,7 +26,7 @@ pub(super) struct LeadershipTransfer {
 
 impl LeadershipTransfer {
     /// Returns whether a transfer is in progress, and abandons one that has timed out.
-    pub(super) fn poll_pending(&self, context: &mut Context, node: &mut Node) -> bool {
+    pub(super) fn poll_pending(&self, context: &mut Context, node: &mut RaftNode) -> bool {
         if node.raft.lead_transferee.is_some() && context.is_due(self.deadline) {
             node.raft.abort_leader_transfer();
         }
@@ -37,7 +37,7 @@ impl LeadershipTransfer {
     pub(super) fn start_if_needed(
         &mut self,
         context: &mut Context,
-        node: &mut Node,
+        node: &mut RaftNode,
         followers: &Followers,
         healths: &MemberHealths,
         slow_disks: &SlowDisks,
