@@ -225,7 +225,7 @@ impl HolderBuffers {
             return self.buffers.get_mut(&id);
         }
 
-        // Readers of one chunk that each lack other blocks then share one read.
+        // Over three quarters of a chunk load it whole, so readers that lack other blocks share a read.
         let blocks = if blocks.len() * 4 > chunk.len() * 3 { chunk } else { blocks.clone() };
         if !self.evict_buffers(now, blocks.len().max(MIN_COUNTED_BLOCKS)) {
             return None;
