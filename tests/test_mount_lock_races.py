@@ -4,6 +4,7 @@ import fcntl
 import os
 import random
 import sqlite3
+import subprocess
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
@@ -13,7 +14,7 @@ import pytest
 
 from local_cluster import wait_until
 from lock_helpers import LOCK_KINDS, LockProcess, run_local_call
-from mount_helpers import append_bytes
+from mount_helpers import append_bytes, run_shell
 
 
 def connect_database(directory) -> closing:
@@ -268,3 +269,35 @@ def test_nonblocking_lock_is_granted_unless_its_process_can_lose_an_update(
             append_bytes(path if case == "local write" else remote_path, b"new")
         mode = "SH" if case == "shared lock" else "EX"
         assert process.run_call("set_lock", descriptor, "flock", mode) is None
+
+
+def test_nonblocking_lock_is_refused_after_an_append_that_a_local_one_has_followed(
+    directory, second_directory
+):
+    directory.write_remote("file", b"old")
+    with open(directory / "file", "r+b") as file:
+        with open(directory / "file", "ab", buffering=0) as log:
+            log.write(b"local")
+            append_bytes(second_directory / "file", b"remote")
+        results = [run_local_call("set_lock", file.fileno(), "flock", "EX") for _ in range(2)]
+        assert results == ["EAGAIN", None]
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a remount needs root")
+@pytest.mark.parametrize("has_remote_write", [False, True])
+def test_evicted_inode_does_not_make_a_local_write_refuse_a_lock(
+    directory, mount, second_directory, has_remote_write
+):
+    path = directory / "file"
+    directory.write_remote("file", b"old")
+    assert path.read_bytes() == b"old"
+    if has_remote_write:
+        append_bytes(second_directory / "file", b"remote")
+    run_shell("echo local >> file", directory.path).check_returncode()
+    # The release of a handle, which keeps its inode, is asynchronous. A remount evicts unused inodes.
+    for _ in range(3):
+        time.sleep(0.1)
+        subprocess.run(["mount", "--internal-only", "--options", "remount", mount], check=True)
+    with open(path, "r+b") as file:
+        result = run_local_call("set_lock", file.fileno(), "flock", "EX")
+    assert result == ("EAGAIN" if has_remote_write else None)

@@ -143,6 +143,7 @@ impl FileSystem {
         self.set_version(locked, entry, started_at);
         let mut state = locked.lock_state();
         state.finish_draft();
+        self.advance_unlocked_reads(inode, &state);
         let open_file = draft.open_file.filter(|_| is_implicit && state.has_writers());
         state.implicit_commit_id = open_file.map(|it| it.open_file_id);
         state.handles.values_mut().for_each(|handle| handle.has_read_draft = false);
@@ -302,6 +303,7 @@ impl FileSystem {
         let is_replaced = !state.is_extended_by(entry);
         if is_replaced || entry.size != state.get_length() {
             state.is_detached |= is_replaced;
+            state.last_remote_version = entry.version;
             let start = if is_replaced { 0 } else { state.entry.size };
             state.record_external_change(start..ALL_PAGES.end);
             for handle in state.handles.values_mut() {

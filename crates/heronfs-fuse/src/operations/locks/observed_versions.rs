@@ -41,20 +41,35 @@ impl ObservedVersion {
 
 /// By file and process ID, the last read-only `open` that no lock request has followed.
 #[derive(Default)]
-pub(super) struct UnlockedReads(HashMap<(LockTarget, u32), (BootTime, ObservedVersion)>);
+pub(super) struct UnlockedReads {
+    by_file: HashMap<LockTarget, HashMap<u32, (BootTime, ObservedVersion)>>,
+    read_count: usize,
+}
 
 impl UnlockedReads {
-    fn insert_read(&mut self, key: (LockTarget, u32), observed: ObservedVersion) {
-        if self.0.len() >= MAX_READ_COUNT {
-            let mut times = Vec::from_iter(self.0.values().map(|(opened_at, _)| *opened_at));
+    fn insert_read(&mut self, (target, process_id): (LockTarget, u32), observed: ObservedVersion) {
+        if self.read_count >= MAX_READ_COUNT {
+            let reads = self.by_file.values().flat_map(HashMap::values);
+            let mut times = Vec::from_iter(reads.map(|(opened_at, _)| *opened_at));
             let median_time = *times.select_nth_unstable(MAX_READ_COUNT / 2).1;
-            self.0.retain(|_, (opened_at, _)| *opened_at > median_time);
+            self.by_file.retain(|_, reads| {
+                reads.retain(|_, (opened_at, _)| *opened_at > median_time);
+                !reads.is_empty()
+            });
+            self.read_count = self.by_file.values().map(HashMap::len).sum();
         }
-        self.0.insert(key, (BootTime::now(), observed));
+        let reads = self.by_file.entry(target).or_default();
+        let replaced = reads.insert(process_id, (BootTime::now(), observed));
+        self.read_count += usize::from(replaced.is_none());
     }
 
-    fn take_read(&mut self, key: &(LockTarget, u32)) -> Option<ObservedVersion> {
-        let (opened_at, observed) = self.0.remove(key)?;
+    fn take_read(&mut self, (target, process_id): &(LockTarget, u32)) -> Option<ObservedVersion> {
+        let reads = self.by_file.get_mut(target)?;
+        let (opened_at, observed) = reads.remove(process_id)?;
+        self.read_count -= 1;
+        if reads.is_empty() {
+            self.by_file.remove(target);
+        }
         (BootTime::now() - opened_at < READ_LIFETIME).then_some(observed)
     }
 }
@@ -78,6 +93,18 @@ impl FileSystem {
         let earlier = reads.take_read(&key).filter(|_| !flags.contains(OFlags::TRUNC));
         // Appends follow any version.
         (!flags.contains(OFlags::WRONLY | OFlags::APPEND)).then(|| earlier.unwrap_or(current))
+    }
+
+    /// Follows a commit of `inode`. The kernel can evict that inode, and the next one of the file cannot tell
+    /// that this mount has written its version.
+    pub(in crate::operations) fn advance_unlocked_reads(&self, inode: &Inode, state: &InodeState) {
+        let mut locks = self.locks.lock();
+        let reads = locks.unlocked_reads.by_file.get_mut(&get_lock_target(inode, state));
+        for (_, observed) in reads.into_iter().flat_map(HashMap::values_mut) {
+            if !observed.is_outdated(state) {
+                *observed = (&state.entry).into();
+            }
+        }
     }
 
     /// Accompanies a lock request of `process_id` through `handle_id`. Only the first one has a result.
