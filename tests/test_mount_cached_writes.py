@@ -113,3 +113,21 @@ def test_append_across_a_page_boundary_is_not_split_by_another_host(
     assert [len(set(record)) for record in records] == [1] * len(records)
     assert [content.count(letter) for letter in (b"a", b"b")] == [record_bytes * record_count] * 2
     assert (directory / "log").read_bytes() == (second_directory / "log").read_bytes() == content
+
+
+def test_thread_reads_no_zeros_while_another_truncates_through_the_same_descriptor(directory):
+    contents = set()
+
+    def read_content():
+        contents.add(os.pread(file.fileno(), 4 * PAGE_BYTES, 0))
+
+    with (
+        open(directory / "file", "w+b", buffering=0) as file,
+        repeat_in_thread(read_content),
+        repeat_in_thread(read_content),
+    ):
+        for _ in range(300):
+            os.pwrite(file.fileno(), b"a" * (3 * PAGE_BYTES + 1), 0)
+            # Within a page, the kernel itself zeroes bytes under a reader, also on a local disk.
+            file.truncate(PAGE_BYTES)
+    assert [len(content) for content in contents if 0 in content] == []

@@ -49,7 +49,7 @@ pub(crate) struct KernelCache {
     /// The kernel's length can be this, although the content is shorter. No notification lowers it,
     /// and the kernel can discard any reply to a lookup or a `getattr`.
     max_length: u64,
-    /// The last truncation during which another handle could read pages.
+    /// The last truncation during which a handle could read pages.
     pub truncation: Option<Truncation>,
     /// The number of writebacks that have arrived and are not answered.
     pub writeback_count: usize,
@@ -254,9 +254,9 @@ impl InodeState {
         self.kernel_cache.max_length = 0;
     }
 
-    /// Precedes the reply to a truncation by `thread_id` through `handle_id`.
-    pub(crate) fn delay_padded_pages(&mut self, handle_id: Option<u64>, thread_id: u32) {
-        if self.has_page_readers(handle_id) {
+    /// Precedes the reply to a truncation by `thread_id`, whose own handle other threads can share.
+    pub(crate) fn delay_padded_pages(&mut self, thread_id: u32) {
+        if self.has_readers() {
             self.kernel_cache.truncation = Some(Truncation::new(thread_id));
         }
     }
@@ -415,11 +415,6 @@ impl InodeState {
     pub(crate) fn record_missed_write(&mut self, range: Range<u64>) {
         self.record_external_change(range);
         self.kernel_cache.pending.iter_mut().for_each(|pending| pending.has_missed_length = true);
-    }
-
-    /// Returns whether a handle other than `handle_id` can read pages.
-    pub(crate) fn has_page_readers(&self, handle_id: Option<u64>) -> bool {
-        self.handles.iter().any(|(&id, handle)| handle.is_readable && Some(id) != handle_id)
     }
 
     /// Returns whether a write of `range` would replace appended bytes that its caller cannot know. With

@@ -36,6 +36,11 @@ impl Truncation {
         Self { answered_at, caller, has_pending_write: false, has_answered_write: false }
     }
 
+    /// Returns whether `thread_id` has made this truncation. If it sends another request, it has applied the reply.
+    pub(crate) fn is_caller(&self, thread_id: u32) -> bool {
+        thread_id != 0 && thread_id == self.caller.thread_id
+    }
+
     /// Returns whether a write beyond the end of the content can stem from before this truncation.
     pub(crate) fn is_recent(&self) -> bool {
         self.has_pending_write || self.answered_at.elapsed() < MAX_DELAY

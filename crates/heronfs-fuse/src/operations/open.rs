@@ -152,7 +152,7 @@ impl FileSystem {
         self: &Arc<Self>,
         inode: &'a Arc<Inode>,
     ) -> Result<(LockedInode<'a>, Option<KernelInodeLock>)> {
-        let may_race = |state: &InodeState| state.has_writers() && state.has_page_readers(None);
+        let may_race = |state: &InodeState| state.has_writers() && state.has_readers();
         let needs_lock = may_race(&inode.lock_state());
         let kernel_lock = if needs_lock { self.lock_kernel_inode(inode).await } else { None };
         let locked = self.lock_reported_content(inode).await?;
@@ -191,7 +191,7 @@ impl FileSystem {
             self.prepare_content(&mut locked, &state).truncate(0)?;
             let is_truncating = flags.contains(OFlags::TRUNC);
             let kind = if is_truncating { DraftKind::Replacement } else { DraftKind::Append };
-            state.delay_padded_pages(None, thread_id);
+            state.delay_padded_pages(thread_id);
             state.record_resize(0);
             if state.has_writers() {
                 state.kernel_cache.former_lengths.truncated_at = Some(Instant::now());

@@ -125,7 +125,7 @@ impl FileSystem {
         };
         let end = range.start + pieces.iter().map(|piece| piece.len() as u64).sum::<u64>();
         if end < range.end {
-            check_padding(&inode, end).await?;
+            check_padding(&inode, end, thread_id).await?;
         }
         let mut state = inode.lock_state();
         state.pages.served_bytes += range.end - range.start;
@@ -134,9 +134,9 @@ impl FileSystem {
     }
 }
 
-/// Precedes the reply to a page read whose bytes end at `end`. The kernel fills the rest with zeros,
-/// and shows those that are within its own length.
-async fn check_padding(inode: &Inode, end: u64) -> Result<()> {
+/// Precedes the reply to a page read by `thread_id` whose bytes end at `end`. The kernel fills the rest
+/// with zeros, and shows those that are within its own length.
+async fn check_padding(inode: &Inode, end: u64, thread_id: u32) -> Result<()> {
     let (excess_range, truncation) = {
         let state = inode.lock_state();
         (state.get_excess_range(), state.kernel_cache.truncation)
@@ -145,7 +145,7 @@ async fn check_padding(inode: &Inode, end: u64) -> Result<()> {
         return Err(Errno::ESTALE);
     }
     let Some(truncation) = truncation else { return Ok(()) };
-    if !truncation.may_be_undone() {
+    if !truncation.may_be_undone() && !truncation.is_caller(thread_id) {
         truncation.wait_for_kernel().await;
     }
     let truncation = inode.lock_state().kernel_cache.truncation;

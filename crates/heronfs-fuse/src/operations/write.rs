@@ -273,7 +273,7 @@ impl FileSystem {
             self.commit_draft(&mut locked).await?;
         }
         if is_shortened {
-            locked.lock_state().delay_padded_pages(handle_id, thread_id);
+            locked.lock_state().delay_padded_pages(thread_id);
         }
         Ok(())
     }
