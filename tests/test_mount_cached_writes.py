@@ -131,3 +131,30 @@ def test_thread_reads_no_zeros_while_another_truncates_through_the_same_descript
             # Within a page, the kernel itself zeroes bytes under a reader, also on a local disk.
             file.truncate(PAGE_BYTES)
     assert [len(content) for content in contents if 0 in content] == []
+
+
+def test_full_spool_does_not_split_an_append(cluster, directory, prefix, tmp_path):
+    record_bytes = 300_000
+    directory.write_remote("log", b"")
+    with (
+        cluster.start_mount(tmp_path, "--spool-limit", "2MiB"),
+        open(tmp_path / "data" / prefix / "log", "a+b", buffering=0) as file,
+    ):
+        for _ in range(8):
+            assert file.write(b"a" * record_bytes) == record_bytes
+        length = len(directory.read_remote("log"))
+    assert length > 0
+    assert length % record_bytes == 0
+
+
+@pytest.mark.xfail(
+    strict=True, raises=OSError, reason="`sendfile` may have used the appended bytes in that page"
+)
+def test_reader_of_only_the_old_bytes_of_a_page_follows_a_moved_append(directory, second_directory):
+    directory.write_remote("log", b"a")
+    with open(directory / "log", "a+b", buffering=0) as file:
+        assert os.pread(file.fileno(), 1, 0) == b"a"
+        file.write(b"c")
+        append_bytes(second_directory / "log", b"b")
+        os.fsync(file.fileno())
+        assert os.pread(file.fileno(), 9, 0) == b"abc"

@@ -14,6 +14,11 @@ const MAX_LENGTH_COUNT: usize = 64;
 /// The kernel has finished an `O_TRUNC` after this time.
 const MAX_TRUNCATION_DELAY: Duration = Duration::from_secs(30);
 
+/// Returns whether the append of `range` only completes a page.
+pub(crate) fn may_be_first_part(range: &Range<u64>) -> bool {
+    range.end == range.start.next_multiple_of(PAGE_BYTES)
+}
+
 /// An append through the page cache that may be the first part of its system call. The kernel ends a
 /// request with a page that is only partly written. A commit in between would split the record.
 #[derive(Clone, Copy)]
@@ -26,7 +31,7 @@ pub(crate) struct PartialAppend {
 impl PartialAppend {
     /// Returns `None` unless `range`, which `thread_id` has appended, only completes a page.
     pub(crate) fn new(range: &Range<u64>, thread_id: u32) -> Option<Self> {
-        (range.end == range.start.next_multiple_of(PAGE_BYTES))
+        may_be_first_part(range)
             .then(|| Self { writer: ThreadProgress::new(thread_id), answered_at: None })
     }
 

@@ -10,7 +10,8 @@ use heronfs_proto::MAX_CHUNKS_PER_BLOB;
 use rustix::fs::OFlags;
 
 use super::{Descriptor, FileSystem};
-use crate::appends::PartialAppend;
+use crate::adapter::MAX_WRITE_BYTES;
+use crate::appends::{PartialAppend, may_be_first_part};
 use crate::draft::{DraftKind, WriteOrigin};
 use crate::draft_content::DraftContent;
 use crate::errno::{Result, is_out_of_space, translate_error};
@@ -118,6 +119,14 @@ impl FileSystem {
         let must_commit = flags.intersects(OFlags::SYNC) && cached_caller.is_none();
         if must_commit {
             Box::pin(self.wait_for_exited_processes_in_write(inode)).await;
+        }
+        // A commit for the space of an append's second request would split it.
+        if is_append
+            && cached_caller.is_some()
+            && may_be_first_part(&requested)
+            && self.spool_directory.measure_free_bytes(0) < u64::from(MAX_WRITE_BYTES)
+        {
+            Box::pin(self.free_spool_space()).await;
         }
         let mut can_free_spool = true;
         let (mut locked, pieces) = loop {
