@@ -1,6 +1,7 @@
 """Writes that the kernel copies into its pages before the daemon sees them."""
 
 import errno
+import fcntl
 import mmap
 import os
 import re
@@ -12,7 +13,13 @@ import pytest
 
 from local_cluster import REPOSITORY, pause_processes, start_cluster
 from lock_helpers import run_local_call
-from mount_helpers import append_bytes, expect_errno, map_without_descriptor, repeat_in_thread
+from mount_helpers import (
+    ByteReader,
+    append_bytes,
+    expect_errno,
+    map_without_descriptor,
+    repeat_in_thread,
+)
 from test_mount_open_files import RWF_NOAPPEND
 from test_mount_pinned_pages import start_read
 from test_mount_replaced_files import send_bytes
@@ -158,3 +165,16 @@ def test_reader_of_only_the_old_bytes_of_a_page_follows_a_moved_append(directory
         append_bytes(second_directory / "log", b"b")
         os.fsync(file.fileno())
         assert os.pread(file.fileno(), 9, 0) == b"abc"
+
+
+def test_outdated_mapping_does_not_show_the_pages_that_a_holder_has_written(directory):
+    directory.write_remote("file", b"a" * 2 * PAGE_BYTES)
+    with ByteReader(directory / "file", "mmap") as reader, open(directory / "file", "r+b") as file:
+        assert reader.read_byte() == "a"
+        directory.write_remote("file", b"b" * 2 * PAGE_BYTES)
+        fcntl.flock(file, fcntl.LOCK_EX)
+        # The first write drops its page in any case, because another thread has read that.
+        for _ in range(2):
+            os.pwrite(file.fileno(), b"c" * PAGE_BYTES, PAGE_BYTES)
+        assert reader.read_byte(PAGE_BYTES) == "SIGBUS"
+    assert directory.read_remote("file") == b"b" * PAGE_BYTES + b"c" * PAGE_BYTES

@@ -294,7 +294,7 @@ def test_evicted_inode_does_not_make_a_local_write_refuse_a_lock(
     if has_remote_write:
         append_bytes(second_directory / "file", b"remote")
     run_shell("echo local >> file", directory.path).check_returncode()
-    # The release of a handle, which keeps its inode, is asynchronous. A remount evicts unused inodes.
+    # A remount evicts the inode once its asynchronous release has ended.
     for _ in range(3):
         time.sleep(0.1)
         subprocess.run(["mount", "--internal-only", "--options", "remount", mount], check=True)

@@ -63,7 +63,7 @@ impl FileSystem {
         range: &Range<u64>,
         is_applied: bool,
     ) -> Result<()> {
-        let (is_overtaken, has_stale_pages) = {
+        let (is_overtaken, must_drop_pages) = {
             let mut state = inode.lock_state();
             if !is_applied {
                 state.record_wrong_pages(range);
@@ -72,9 +72,12 @@ impl FileSystem {
             // A page read that this write awaits can itself be waiting for the content.
             state.kernel_cache.partial_append.iter_mut().for_each(PartialAppend::restart_delay);
             let is_overtaken = state.record_write_end(if is_applied { range.end } else { 0 });
-            (is_overtaken, state.kernel_cache.has_stale_pages(range))
+            // An outdated mapping would show the written pages beside the version that it has seen.
+            let is_exposed =
+                state.has_outdated_page_reader() && state.kernel_cache.has_served_bytes(range);
+            (is_overtaken, is_exposed || state.kernel_cache.has_stale_pages(range))
         };
-        if is_overtaken || has_stale_pages {
+        if is_overtaken || must_drop_pages {
             let dropped = if is_overtaken { ALL_PAGES } else { range.clone() };
             if !Box::pin(self.drop_pages_during_write(inode, dropped, range.end)).await {
                 inode.lock_state().kernel_cache.record_locked_page();
