@@ -11,11 +11,12 @@ from contextlib import ExitStack
 
 import pytest
 
-from local_cluster import REPOSITORY, pause_processes, start_cluster
-from lock_helpers import run_local_call
+from local_cluster import REPOSITORY, pause_processes, start_cluster, wait_until
+from lock_helpers import LockProcess, run_local_call
 from mount_helpers import (
     ByteReader,
     append_bytes,
+    count_waiting_threads,
     expect_errno,
     map_without_descriptor,
     repeat_in_thread,
@@ -178,3 +179,57 @@ def test_outdated_mapping_does_not_show_the_pages_that_a_holder_has_written(dire
             os.pwrite(file.fileno(), b"c" * PAGE_BYTES, PAGE_BYTES)
         assert reader.read_byte(PAGE_BYTES) == "SIGBUS"
     assert directory.read_remote("file") == b"b" * PAGE_BYTES + b"c" * PAGE_BYTES
+
+
+def test_unfinished_read_does_not_continue_in_the_pages_of_a_holder(
+    cluster, directory, prefix, tmp_path
+):
+    length, first_page = 64 * PAGE_BYTES, bytearray(PAGE_BYTES)
+    directory.write_remote("file", b"a" * length)
+    directory.write_remote("output", bytes(length - PAGE_BYTES))
+    with (
+        cluster.start_mount(tmp_path) as daemon,
+        open(tmp_path / "data" / prefix / "output", "rb") as output,
+        mmap.mmap(output.fileno(), 0, access=mmap.ACCESS_COPY) as mapping,
+        open(directory / "file", "rb", buffering=0) as reader,
+        LockProcess() as holder,
+        ThreadPoolExecutor(1) as pool,
+    ):
+        descriptor = holder.open_file(directory / "file", os.O_RDONLY)
+        assert reader.read() == b"a" * length
+        # The kernel asks for the attributes again after 50 ms.
+        time.sleep(0.1)
+        with pause_processes([daemon.pid]):
+            read = pool.submit(os.preadv, reader.fileno(), [first_page, mapping], 0)
+            wait_until(lambda: first_page[-1], "the first page")
+            wait_until(lambda: count_waiting_threads(os.getpid(), "folio_wait"), "the page fault")
+            directory.write_remote("file", b"b" * length)
+            assert holder.run_call("wait_for_lock", descriptor, "flock", "SH") is None
+            assert holder.run_call("pread", descriptor, length, 0) in (b"b" * length, "ESTALE")
+        byte_count = read.result()
+        assert set((first_page + mapping[:])[:byte_count]) == {ord("a")}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a request does not say whether its call continues"
+)
+def test_append_whose_buffer_is_not_resident_is_not_split(
+    cluster, directory, second_directory, prefix, tmp_path
+):
+    directory.write_remote("log", b"c")
+    directory.write_remote("source", b"a" * PAGE_BYTES)
+    with (
+        cluster.start_mount(tmp_path) as daemon,
+        open(tmp_path / "data" / prefix / "source", "rb") as source,
+        mmap.mmap(source.fileno(), 0, prot=mmap.PROT_READ) as mapping,
+        open(directory / "log", "a+b", buffering=0) as log,
+        ThreadPoolExecutor(1) as pool,
+    ):
+        with pause_processes([daemon.pid]):
+            write = pool.submit(os.writev, log.fileno(), [b"a" * (PAGE_BYTES - 1), mapping])
+            wait_until(lambda: count_waiting_threads(os.getpid(), "folio_wait"), "the page fault")
+            append_bytes(second_directory / "log", b"b")
+            (directory / "log").stat()
+            append_bytes(second_directory / "log", b"b")
+        write.result()
+    assert b"a" * (2 * PAGE_BYTES - 1) in directory.read_remote("log")

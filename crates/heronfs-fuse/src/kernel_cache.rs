@@ -46,6 +46,8 @@ pub(crate) struct KernelCache {
     pub has_unconfirmed_length: bool,
     /// The threads that have asked for a page since the last update that raised the length.
     pub page_readers: PageReaders,
+    /// The last threads that have begun a `read`.
+    pub reading_threads: PageReaders,
     /// The kernel's length can be this, although the content is shorter. No notification lowers it,
     /// and the kernel can discard any reply to a lookup or a `getattr`.
     max_length: u64,

@@ -64,6 +64,15 @@ impl PageReaders {
         })
         .await;
     }
+
+    /// Follows the invalidation of all pages, after which a `read` that runs asks for one. Returns `false`
+    /// if a thread stays asleep for a page instead, as in a fault of its destination.
+    pub(crate) async fn wait_for_reads(&self) -> bool {
+        let threads = Vec::from_iter(self.0.iter().map(|&id| (id, read_run_time(id))));
+        self.wait_for_progress(&CancellationToken::new()).await;
+        let is_stalled = |(id, time)| is_waiting_for_page(id) && read_run_time(id) == time;
+        !is_own_namespace() || !threads.into_iter().any(is_stalled)
+    }
 }
 
 fn is_waiting_for_page(thread_id: u32) -> bool {

@@ -42,6 +42,7 @@ impl FileSystem {
             let handle = state.get_reading_handle(handle_id)?;
             (handle.has_accessed, handle.page_access) = (true, PageAccess::Checked);
             state.kernel_cache.page_readers.insert_thread(thread_id);
+            state.kernel_cache.reading_threads.insert_thread(thread_id);
             let is_stable =
                 state.has_stable_attributes() && !state.kernel_cache.has_pending_update();
             Ok(if is_stable { ATTRIBUTE_TIMEOUT } else { Duration::ZERO })

@@ -32,15 +32,20 @@ impl InodeState {
 }
 
 impl FileSystem {
-    /// Follows the move of `inode` by a grant. Finds the outdated readers whose process has no mapping of it.
+    /// Follows the move of `inode` by a grant. Finds the outdated readers whose process has no mapping of
+    /// it. All count as mapped while a `read` may have copied old pages, and would continue with new ones.
     pub(super) async fn find_unmapped_readers(&self, inode: &Inode) {
-        let readers = {
+        let (readers, reading_threads) = {
             let state = inode.lock_state();
             let readers = state.handles.iter().filter(|(_, handle)| is_outdated_reader(handle));
-            Vec::from_iter(readers.map(|(&handle_id, handle)| (handle_id, handle.process_id)))
+            let has_new_reader = readers.clone().any(|(_, handle)| !handle.is_unmapped);
+            let threads = has_new_reader.then(|| state.kernel_cache.reading_threads.clone());
+            let readers = readers.map(|(&handle_id, handle)| (handle_id, handle.process_id));
+            (Vec::from_iter(readers), threads.unwrap_or_default())
         };
+        let has_no_read = reading_threads.wait_for_reads().await;
         for (handle_id, process_id) in readers {
-            let is_unmapped = !may_have_mapping(process_id, inode.number).await;
+            let is_unmapped = has_no_read && !may_have_mapping(process_id, inode.number).await;
             inode
                 .lock_state()
                 .handles
