@@ -10,7 +10,7 @@ Five other rules read the caller's system call too, and each had a second path t
 
 ## What the kernel does
 
-From `fs/fuse/file.c` of two snapshots of Linux, the later from about 6.17, and from a patch on the mailing list. Only 7.3 was run.
+From `fs/fuse/file.c` of two snapshots of Linux, the later from about 6.17, and from a patch on the mailing list. The measurements are from 7.3.
 
 | fact | consequence |
 |---|---|
@@ -94,6 +94,32 @@ modification time; that reply could repeat the old time instead. An extension of
 - Plain appends got `EOPNOTSUPP` beside `O_TRUNC`, which zeroes the kernel's length twice, and after a killed writer. Both lengths now count as possible.
 - With each new rule disabled, the tests of refused writes, failed drafts, split appends and outdated mappings fail.
   `test_pages_that_are_loaded_again_during_a_write_have_its_bytes` does not: it provokes the stale load, but on 7.3 the pages are then read again without a call of the watchdog. The sources that were read do not.
+
+## What an independent test found
+
+| fault | cause | fix |
+|---|---|---|
+| 54 of 585 reads returned zeros while another thread called `ftruncate` on the same descriptor. | The truncation's own handle did not count as a reader. | Every readable handle counts, and only the truncating thread is exempt from the wait. |
+| One `read` returned bytes of two versions. | It had copied old pages, slept in a fault of its destination, and continued in the pages that a lock holder had loaded. | The grant waits until the threads that have begun a `read` have run. If one still sleeps for a page after 250 ms, the holder gets no pages. |
+| An outdated mapping showed a page of the holder's draft. | Only page reads were refused. A write of a whole page needs none. | Such pages are dropped before the write's reply. |
+| A full spool split an append. | It committed the draft between the call's two requests. | The first request frees the space for 1 MiB. |
+| A lock was not refused after another host's append. | A local append had been committed behind it, and that version counted as local. | A moved append counts as a remote change. |
+| A single host got `EAGAIN`. | The kernel had evicted the inode, and the next one took the mount's own version for a remote one. | Each commit advances the recorded read-only opens that were current. |
+
+Each has a test that failed without its fix. With 0.2.0, the first four cases gave the right result or `ESTALE`. Two more regressions remain, as expected failures:
+
+- An append is split if its buffer is not resident. Only the kernel's lock of the inode shows the end of a call exactly. The watchdog could take it before a commit,
+  but `fsync`, `setattr`, `rename`, `unlink` and a write at a full spool commit while their caller holds it. The kernel's length is no substitute, because the daemon raises it after each moved append. Neither was built.
+- A descriptor gets `ESTALE` after a moved append that only passed through a cached page. `sendfile` and mappings send no request, so nothing shows that it has not used those bytes.
+
+No loss, wrong byte or hang appeared in these, each run once on a loaded machine:
+
+- Four processes on two mounts for 8 s each, with every update counted: SQLite (`DELETE` and `TRUNCATE`; WAL on one mount; with and without `mmap_size`), h5py, DuckDB, gdbm and NumPy's `memmap`. Also git, `tail -f`, and fio's verification with io_uring, AIO, `O_DIRECT` and `splice`.
+- Random sequences against a model, through 8 kinds of descriptors and a mapping, with io_uring, AIO, `sendfile`, truncations, and remote appends and edits.
+- 12 and 16 processes that append, edit, truncate, map and lock one file on two mounts for 15 s, also with a daemon paused for 150 ms in every 450. No append got `EOPNOTSUPP`.
+- Writes that fail or are short with `ENOSPC` and `EDQUOT`, beside a reader and before one.
+
+Two apparent losses were the tools': `gdbmtool` exits 0 when its lock is refused, and fio's `mmap` engine fails with `offset_increment` on a local disk too.
 
 ## What remains, and why
 
