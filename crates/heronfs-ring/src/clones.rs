@@ -7,6 +7,9 @@
 //! after any delay. So once a replaced incarnation returns, the neighbor draws a random key and
 //! challenges each incarnation with a search for it. Both started before the key was drawn, so if
 //! both answer, they ran at the same time.
+//!
+//! If both have one address, every challenge reaches the same process. The other is then taken for a
+//! clone if it still sends after [`CHALLENGE_TIMEOUT`], and the one that has answered is kept.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -18,6 +21,8 @@ use rand::{Rng, RngExt};
 /// A replaced incarnation is ignored for this long, because the messages of a process that has
 /// exited can still be queued between those of its successor.
 const MIN_ALTERNATION_INTERVAL: Duration = Duration::from_millis(500);
+/// The late messages of a process that has exited arrive within this time of each other.
+const CHALLENGE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The treatment of a message whose incarnation differs from the one in the view.
 #[derive(Debug, PartialEq, Eq)]
@@ -26,7 +31,7 @@ pub(crate) enum Resolution {
     Replace { challenge_key: Option<RingKey> },
     /// The sender has just been replaced. A probe will show whether it is live.
     Defer,
-    /// Both are live. Every neighbor keeps the lower incarnation.
+    /// Both are live. Every neighbor keeps the lowest incarnation that has answered.
     NewClone { is_sender_counted: bool },
     /// The sender is a known clone.
     Ignore,
@@ -41,6 +46,7 @@ struct Conflict {
     alternated_at: BootTime,
     /// Drawn when the replaced incarnation first returns.
     challenge_key: Option<RingKey>,
+    challenged_at: BootTime,
     /// The incarnations that have answered the challenge.
     live_incarnations: BTreeSet<Incarnation>,
     is_clone: bool,
@@ -68,6 +74,7 @@ impl CloneDetector {
                 unprobed_contact,
                 alternated_at: now,
                 challenge_key: None,
+                challenged_at: now,
                 live_incarnations: BTreeSet::new(),
                 is_clone: false,
             };
@@ -77,10 +84,14 @@ impl CloneDetector {
         if conflict.is_clone {
             return Resolution::Ignore;
         }
-        if conflict.live_incarnations == BTreeSet::from([current.incarnation, sender.incarnation]) {
-            conflict.other = sender.incarnation.max(current.incarnation);
+        let [has_current_answered, has_sender_answered] =
+            [current, sender].map(|peer| conflict.live_incarnations.contains(&peer.incarnation));
+        let is_challenge_misdirected =
+            current.contact == sender.contact && now - conflict.challenged_at >= CHALLENGE_TIMEOUT;
+        if has_current_answered && (has_sender_answered || is_challenge_misdirected) {
+            let is_sender_counted = has_sender_answered && sender.incarnation < current.incarnation;
+            conflict.other = if is_sender_counted { current } else { sender }.incarnation;
             (conflict.unprobed_contact, conflict.is_clone) = (None, true);
-            let is_sender_counted = sender.incarnation < current.incarnation;
             return Resolution::NewClone { is_sender_counted };
         }
         if now - conflict.alternated_at < MIN_ALTERNATION_INTERVAL {
@@ -89,7 +100,10 @@ impl CloneDetector {
         }
         conflict.other = current.incarnation;
         (conflict.unprobed_contact, conflict.alternated_at) = (unprobed_contact, now);
-        conflict.challenge_key.get_or_insert_with(|| RingKey(random.random()));
+        if conflict.challenge_key.is_none() {
+            (conflict.challenge_key, conflict.challenged_at) =
+                (Some(RingKey(random.random())), now);
+        }
         Resolution::Replace { challenge_key: conflict.challenge_key }
     }
 

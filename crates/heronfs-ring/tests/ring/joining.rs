@@ -113,6 +113,25 @@ fn delayed_messages_of_an_exited_process_are_no_clone() {
 }
 
 #[test]
+fn clone_with_the_same_address_is_reported_and_the_process_that_answers_is_kept() {
+    for seed in 0..4 {
+        let mut cluster = Cluster::start_converged(seed, 10);
+        let sender = cluster.get_view(4).local().clone();
+        cluster.start_peer(4);
+        let message = RingMessage { sender: sender.clone(), body: RingBody::Probe };
+        for _ in 0..40 {
+            cluster.advance_time(Duration::from_secs(2));
+            cluster.update_ring(0, |ring, now| {
+                ring.handle_message(now, sender.peer_id(), message.clone())
+            });
+        }
+        assert!(cluster.list_events().any(|it| matches!(it, RingEvent::CloneDetected { .. })));
+        let counted = cluster.get_view(0).get_peer(sender.peer_id()).unwrap();
+        assert_eq!(counted.incarnation, cluster.get_view(4).local().incarnation);
+    }
+}
+
+#[test]
 fn cloned_peer_is_reported_and_every_neighbor_counts_the_same_process() {
     let mut cluster = Cluster::new(9, 10);
     let peer_id = cluster.hosts[8].peer_id;
