@@ -6,7 +6,7 @@ use heronfs_proto::admin::{COPY_HISTOGRAM_BUCKETS, MAX_SEGMENTS_AT_RISK, Segment
 use heronfs_proto::{BootTime, MIN_COPIES, SegmentId};
 use heronfs_ring::View;
 
-use crate::table::SegmentIndex;
+use crate::table::{SegmentIndex, set_membership};
 use crate::{CopySummary, ReplicaControl};
 
 /// Element `i` counts the chunks of one segment that have `i` copies.
@@ -32,7 +32,7 @@ impl ReplicaControl {
     }
 
     /// A segment keeps its previous counts, at first none, while the snapshot of a member is due.
-    /// Its decisions wait for the same snapshot, so it is evaluated again afterwards.
+    /// It is evaluated again afterwards, also if the local peer makes no decision about it.
     pub(crate) fn update_totals(&mut self, now: BootTime, view: &View, index: SegmentIndex) {
         self.totals.has_had_stable_view |= view.is_view_stable();
         let segment = &self.table[index];
@@ -47,7 +47,7 @@ impl ReplicaControl {
             let is_complete = self.totals.has_had_stable_view
                 && view.get_swarm(segment.key).is_some_and(has_all_records);
             if !is_complete && histogram != SegmentHistogram::default() {
-                return;
+                return set_membership(&mut self.waiting_segments, index, true);
             }
         }
         let segment_id = segment.id;
