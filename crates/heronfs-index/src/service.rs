@@ -34,6 +34,9 @@ const RETAINED_INACTIVE_GROUP_COUNT: usize = 512;
 /// A group is not evicted for this long after a message. Its member ID would change, while a leader
 /// or a recovery is adding the previous one.
 const MIN_EVICTION_AGE: Duration = Duration::from_secs(60);
+/// The messages of a freed group are ignored only for this long, because a restore or a forced recovery
+/// can undo the deletion of its volume.
+const LATE_MESSAGE_TIMEOUT: Duration = Duration::from_secs(60);
 /// A reservation of the root group excludes other IDs for this long. Nothing else orders two
 /// concurrent foundings, and each would get some of the founders.
 const ROOT_RESERVATION_LEASE: Duration = Duration::from_secs(15);
@@ -53,8 +56,8 @@ pub struct IndexService {
     /// The groups that wait for a sync of the database.
     unsynced_keys: BTreeSet<RingKey>,
     deadlines: BTreeSet<(BootTime, RingKey)>,
-    /// The groups that were freed last. A late message must not create them again.
-    deleted_ids: VecDeque<VolumeId>,
+    /// The groups that were freed last, and when. A late message must not create them again.
+    deleted_ids: VecDeque<(VolumeId, BootTime)>,
     /// The latest reservation of the root group, and when its lease ends.
     root_reservation: Option<(VolumeId, BootTime)>,
     /// Present until the groups are loaded: at the start, and after a storage error.
@@ -341,7 +344,9 @@ impl IndexService {
     /// Makes sure that a group with the key of `group_id` exists, unless the storage is unusable.
     fn create_group(&mut self, group_id: VolumeId) {
         let existing = self.groups.get(&group_id.ring_key());
-        if self.deleted_ids.contains(&group_id)
+        let mut deletions = self.deleted_ids.iter();
+        if deletions
+            .any(|&(id, time)| id == group_id && self.host.now - time < LATE_MESSAGE_TIMEOUT)
             || existing.is_some_and(|group| group.id == group_id || group.store().is_stored())
         {
             return;
@@ -367,7 +372,7 @@ impl IndexService {
     fn delete_group(&mut self, volume_id: VolumeId) {
         let key = volume_id.ring_key();
         if self.groups.get(&key).is_some_and(|group| group.id == volume_id) {
-            self.deleted_ids.push_front(volume_id);
+            self.deleted_ids.push_front((volume_id, self.host.now));
             self.deleted_ids.truncate(RETAINED_INACTIVE_GROUP_COUNT);
             self.update_group(key, Group::delete_state);
             self.remove_group(key, "the volume is deleted");

@@ -42,7 +42,7 @@ impl ReplicaControl {
     ) {
         let chunks = self.get_stored_chunks(segment_id);
         match record {
-            _ if chunks == 0 || self.epochs.is_deleted(segment_id.blob_id.volume_id) => {}
+            _ if chunks == 0 => {}
             None | Some((BlobStatus::Pending, _)) => self.checks.retry_hashes(segment_id),
             Some((BlobStatus::Live, hashes)) => {
                 let expected = segment_id.list_chunks(ChunkBitmap::MAX).zip(hashes).collect();

@@ -213,7 +213,7 @@ impl ReplicaControl {
             ReplicaInput::CheckEpoch(group) => {
                 self.checks.request_urgent_status(build_probe_id(VolumeId::from_group(group)))
             }
-            ReplicaInput::VolumeDeleted(volume_id) => self.handle_volume_deletion(volume_id),
+            ReplicaInput::VolumeDeleted(volume_id) => self.handle_volume_deletion(now, volume_id),
             ReplicaInput::SwarmFound(key, members) => self.handle_swarm(now, view, key, &members),
         }
         self.run_pending_work(now, view);

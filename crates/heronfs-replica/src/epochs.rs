@@ -31,7 +31,8 @@ pub(crate) struct KnownEpochs {
     superseded: BTreeSet<VolumeEpoch>,
     /// The announced epochs that no index has reported, each with its expiry and its next request.
     unconfirmed: BTreeMap<VolumeEpoch, (BootTime, Backoff)>,
-    /// The volumes that the root group has reported as deleted since the start.
+    /// The volumes that the root group has reported as deleted, and whose index has not answered
+    /// since. Announcements of their epochs are ignored.
     deleted_volume_ids: BTreeSet<VolumeId>,
 }
 
@@ -53,8 +54,9 @@ impl KnownEpochs {
         self.current.iter().take(MAX_ANNOUNCED_EPOCHS).copied().collect()
     }
 
-    pub fn is_deleted(&self, volume_id: VolumeId) -> bool {
-        self.deleted_volume_ids.contains(&volume_id)
+    /// Records that the index of `volume_id` has answered.
+    pub fn record_existence(&mut self, volume_id: VolumeId) {
+        self.deleted_volume_ids.remove(&volume_id);
     }
 
     /// Returns whether a peer that announces `epochs` knows only superseded ones of `volume_id`.
@@ -113,7 +115,7 @@ impl ReplicaControl {
             let known = &mut self.epochs;
             if known.current.contains(&key)
                 || known.superseded.contains(&key)
-                || known.is_deleted(volume_id)
+                || known.deleted_volume_ids.contains(&volume_id)
             {
                 continue;
             }
@@ -136,8 +138,8 @@ impl ReplicaControl {
         }
     }
 
-    /// Makes every blob of a deleted volume dead at its next check, and discards its epochs.
-    pub(crate) fn handle_volume_deletion(&mut self, volume_id: VolumeId) {
+    /// Discards the epochs of the deleted volume `volume_id`.
+    pub(crate) fn discard_epochs(&mut self, volume_id: VolumeId) {
         self.epochs.deleted_volume_ids.insert(volume_id);
         for is_superseded in [false, true] {
             let known = &mut self.epochs;

@@ -48,7 +48,7 @@ pub enum ReplicaInput {
     /// A forced recovery may have started an epoch of the index group with this key.
     CheckEpoch(RingKey),
     /// The root group has reported that the volume is deleted, in an answer that
-    /// [`crate::ReplicaControl::accept_answer`] accepts.
+    /// [`crate::ReplicaControl::accept_answer`] accepts. Ask it after each check that gives no status.
     VolumeDeleted(VolumeId),
     /// Ends a [`ReplicaOutput::LookUpSwarm`], with all members; empty if the lookup failed.
     SwarmFound(RingKey, Vec<Contact>),

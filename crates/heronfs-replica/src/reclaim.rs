@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use heronfs_proto::index::BlobStatus;
-use heronfs_proto::{BootTime, SegmentId, VolumeId};
+use heronfs_proto::{BlobId, BootTime, SegmentId, VolumeId};
 use heronfs_ring::View;
 use rand::RngExt;
 
@@ -44,6 +44,10 @@ pub(crate) struct Reclaim {
     swept_volumes: BTreeMap<VolumeId, Option<SegmentId>>,
     /// The first sweep has a time within the interval, which is unknown at the start.
     is_phase_drawn: bool,
+    /// The stored segments whose last check gave no status. They are dead if the root group then
+    /// reports the deletion of their volume. Later segments need a later report, because a restore or a
+    /// forced recovery can undo the deletion.
+    unanswered_ids: BTreeSet<SegmentId>,
 }
 
 impl Reclaim {
@@ -54,6 +58,7 @@ impl Reclaim {
             swept_ids: BTreeSet::new(),
             swept_volumes: BTreeMap::new(),
             is_phase_drawn: false,
+            unanswered_ids: BTreeSet::new(),
         }
     }
 }
@@ -121,8 +126,13 @@ impl ReplicaControl {
     ) {
         let Some(index) = self.table.find(segment_id) else { return };
         let segment = &mut self.table[index];
-        if status == Some(BlobStatus::Dead) || self.epochs.is_deleted(segment_id.blob_id.volume_id)
-        {
+        if status.is_some_and(|status| status != BlobStatus::Unknown) {
+            self.reclaim.unanswered_ids.remove(&segment_id);
+            self.epochs.record_existence(segment_id.blob_id.volume_id);
+        } else if segment.get_stored_chunks() != 0 {
+            self.reclaim.unanswered_ids.insert(segment_id);
+        }
+        if status == Some(BlobStatus::Dead) {
             segment.activity_mut().dead_notice_deadline = Some(now + DEAD_NOTICE_DURATION);
         } else if segment.is_dead && status.is_some() {
             let activity = segment.activity_mut();
@@ -133,6 +143,19 @@ impl ReplicaControl {
             return;
         }
         self.table.mark_dirty(index);
+    }
+
+    /// Applies the root group's report that `volume_id` is deleted.
+    pub(crate) fn handle_volume_deletion(&mut self, now: BootTime, volume_id: VolumeId) {
+        let build_id = |number, index| SegmentId {
+            blob_id: BlobId { volume_id, epoch: number, sequence: number },
+            index,
+        };
+        let range = build_id(0, 0)..=build_id(u64::MAX, u32::MAX);
+        for segment_id in Vec::from_iter(self.reclaim.unanswered_ids.extract_if(range, |_| true)) {
+            self.apply_status(now, segment_id, Some(BlobStatus::Dead));
+        }
+        self.discard_epochs(volume_id);
     }
 
     /// Updates [`Segment::is_dead`], and deletes the local chunks if the index has said so.
@@ -156,6 +179,9 @@ impl ReplicaControl {
         let is_hinted = self.update_dead_hint(now, view, index, deadline);
         let segment = &mut self.table[index];
         segment.is_dead = is_hinted || segment.activity().dead_notice_deadline.is_some();
+        if segment.get_stored_chunks() == 0 {
+            self.reclaim.unanswered_ids.remove(&segment.id);
+        }
     }
 
     /// Returns whether a dead flag suspends decisions. At the first one, a holder asks the index.

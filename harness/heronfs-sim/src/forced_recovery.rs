@@ -38,6 +38,13 @@ impl Simulation {
         }
     }
 
+    /// Discards the recorded operations and dead blobs, which an index that has lost a part of its
+    /// log may contradict. No operation may be pending.
+    pub fn accept_lost_log(&mut self) {
+        self.history.discard_operations();
+        self.dead_blobs.clear();
+    }
+
     /// Returns a voter of a small `group` in which a voter without a log has seen a large cluster.
     fn find_voter_beside_empty_disk(&self, group: RingKey) -> Option<HostId> {
         let is_uncounted = |host_id: HostId| {
@@ -57,7 +64,7 @@ impl Simulation {
     }
 
     /// Has `client` force the recovery of `group`, starting at the voter on `host_id`.
-    pub(crate) fn force_recovery(&mut self, client: HostId, host_id: HostId, group: RingKey) {
+    pub fn force_recovery(&mut self, client: HostId, host_id: HostId, group: RingKey) {
         tracing::info!(time = ?self.now, ?group, "forced recovery");
         let mut peer = self.get_contact(host_id);
         self.run_operation(client, async move |io| {

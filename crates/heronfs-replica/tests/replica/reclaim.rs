@@ -132,10 +132,27 @@ fn deleted_volume_is_reclaimed_after_a_forced_recovery() {
     cluster.peers.iter_mut().for_each(|peer| peer.epochs = build_epochs(7, &[0]));
     cluster.advance_time(seconds(30));
     cluster.is_index_reachable = false;
+    // The root group is asked after a check has failed, which takes 30 s.
+    cluster.advance_time(seconds(60));
     (0..12).for_each(|index| cluster.deliver(index, ReplicaInput::VolumeDeleted(VolumeId(1))));
     cluster.advance_time(seconds(120));
     cluster.assert_copy_count(segment_id, 0);
     assert!(cluster.peers.iter().all(|peer| peer.metadata.is_empty()));
+}
+
+#[test]
+fn report_of_a_deleted_volume_deletes_no_later_upload() {
+    let mut cluster = Cluster::new(12, 12);
+    cluster.start_all();
+    cluster.advance_time(seconds(5));
+    (0..12).for_each(|index| cluster.deliver(index, ReplicaInput::VolumeDeleted(VolumeId(1))));
+    let segment_id = create_segment_id(1);
+    cluster.upload_segment(segment_id, 6);
+    for is_index_reachable in [false, true] {
+        cluster.is_index_reachable = is_index_reachable;
+        cluster.advance_time(seconds(120));
+        cluster.assert_copy_count(segment_id, 6);
+    }
 }
 
 #[test]

@@ -7,7 +7,7 @@ use heronfs_proto::consensus::{
     GenesisRecord, GroupRequest, GroupResponse, MIN_VOTER_COUNT, TARGET_VOTER_COUNT, rank_founders,
 };
 use heronfs_proto::control::{Answer, Request, Response, Subject};
-use heronfs_proto::index::Mutation;
+use heronfs_proto::index::{Mutation, Outcome};
 use heronfs_proto::path::Name;
 use heronfs_routing::Group;
 use rand::RngExt;
@@ -36,6 +36,16 @@ impl ClientIo {
             .await
             .expect("the volume accepts writes");
         record
+    }
+
+    /// Deletes the empty volume `name`. Its index and the root group must have a quorum.
+    pub async fn delete_volume(&self, name: &Name, volume_id: VolumeId) {
+        let Ok(Outcome::Closed(volume)) = self.mutate(name, Mutation::CloseVolume(volume_id)).await
+        else {
+            panic!("volume {name} was not closed");
+        };
+        let deletion = Mutation::DeleteVolume { name: name.clone(), volume };
+        self.mutate(Group::Root, deletion).await.expect("the root group records the deletion");
     }
 
     /// Sends `record` to its voters, and returns whether one reports that the group is founded.

@@ -6,6 +6,7 @@ mod fixture;
 mod hosts;
 mod index;
 mod last_copies;
+mod lost_logs;
 mod random_runs;
 mod reads;
 mod reclaim;
