@@ -77,7 +77,8 @@ pub enum ReplicaOutput {
     Delete(SegmentId, ChunkBitmap, DeleteReason),
     /// Read hashes from the disk, and re-hash chunks.
     ReadChunks(ChunkRead),
-    /// Store a segment's metadata, or remove it if `None`. The write needs no fsync.
+    /// Store a segment's metadata, or remove it if `None`. The write needs an fsync only if
+    /// [`crate::requires_metadata_sync`] says so.
     PersistMetadata(SegmentId, Option<Vec<u8>>),
     /// Ask the index of one volume.
     CheckIndex(IndexCheck),

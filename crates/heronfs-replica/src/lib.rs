@@ -38,6 +38,7 @@ pub use interface::*;
 pub use plan::rank::{
     PeerClass, STABLE_UPTIME_PERCENT, accepts_uploads, get_upload_room_bytes, rank_for_placement,
 };
+pub use stored_metadata::requires_metadata_sync;
 
 /// The largest number of outstanding [`ReplicaOutput::Pull`]s.
 pub const MAX_ACTIVE_PULL_COUNT: usize = 16;

@@ -43,6 +43,12 @@ impl Marker {
     }
 }
 
+/// Returns whether the metadata at `key` needs an fsync. A holder that lost an epoch in a power cut
+/// would delete chunks on the answers of a discarded index.
+pub fn requires_metadata_sync(key: SegmentId) -> bool {
+    matches!(Marker::from_key(key), Some(Marker::Epoch { .. }))
+}
+
 /// Filling is the safe replacement for metadata that cannot be read.
 pub(crate) fn decode_fill_state(bytes: &[u8]) -> FillState {
     decode(bytes).unwrap_or(FillState { is_filling: true, below_target_since: None })

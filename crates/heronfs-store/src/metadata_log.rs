@@ -54,6 +54,10 @@ impl MetadataLog {
         Ok(())
     }
 
+    pub fn sync(&self) -> Result<(), StoreError> {
+        self.file.sync_data().with_context("fsync", &self.path)
+    }
+
     fn compact(&mut self) -> Result<(), StoreError> {
         write_file_atomically(&self.path, &encode_snapshot(&self.load()?))?;
         *self = Self::open(self.path.clone())?;

@@ -289,13 +289,19 @@ impl Store {
     }
 
     /// Sets the metadata of a segment, or removes it if `value` is `None`. The update survives a
-    /// process crash at once, and a power failure after the kernel's writeback.
+    /// process crash at once, and a power failure after [`Self::sync_segment_metadata`] or the
+    /// kernel's writeback.
     pub fn set_segment_metadata(
         &self,
         segment_id: SegmentId,
         value: Option<&[u8]>,
     ) -> Result<(), StoreError> {
         self.0.metadata_log.lock().append(segment_id, value)
+    }
+
+    /// Makes all earlier metadata updates durable.
+    pub fn sync_segment_metadata(&self) -> Result<(), StoreError> {
+        self.0.metadata_log.lock().sync()
     }
 
     /// Returns the path of the data directory, and the directory that was locked at that path.

@@ -211,6 +211,9 @@ impl Disk {
     ) {
         let previous = self.replace_metadata(segment_id, metadata);
         self.log_undo(now, UndoRecord::Metadata(segment_id, previous));
+        if heronfs_replica::requires_metadata_sync(segment_id) {
+            self.undo_log.retain(|(_, record)| !matches!(record, UndoRecord::Metadata(..)));
+        }
     }
 
     fn replace_metadata(

@@ -148,9 +148,7 @@ impl StateWriter {
             let state = is_changed.then(|| pending.state.clone());
             (state, pending.history, std::mem::take(&mut pending.metadata))
         };
-        let metadata_result = metadata.into_iter().try_for_each(|(segment_id, value)| {
-            store.set_segment_metadata(segment_id, value.as_deref())
-        });
+        let metadata_result = self.write_metadata(store, metadata);
         if let Some(history) = history {
             store_history(self.path.parent().expect("the path is in a directory"), history)?;
             self.pending.lock().history.take_if(|latest| *latest == history);
@@ -159,5 +157,25 @@ impl StateWriter {
             write_file_atomically(&self.path, &encode_record(state))?;
         }
         metadata_result.map(|()| state)
+    }
+
+    /// After a failure, the updates that need an fsync are pending again.
+    fn write_metadata(
+        &self,
+        store: &Store,
+        mut metadata: BTreeMap<SegmentId, Option<Vec<u8>>>,
+    ) -> Result<(), StoreError> {
+        let mut result = (metadata.iter())
+            .try_for_each(|(&key, value)| store.set_segment_metadata(key, value.as_deref()));
+        metadata.retain(|&key, _| heronfs_replica::requires_metadata_sync(key));
+        if result.is_ok() && !metadata.is_empty() {
+            result = store.sync_segment_metadata();
+        }
+        if result.is_err() {
+            let pending = &mut self.pending.lock().metadata;
+            metadata.append(pending);
+            *pending = metadata;
+        }
+        result
     }
 }

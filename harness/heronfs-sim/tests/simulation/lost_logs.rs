@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 
 use heronfs_proto::RingKey;
 use heronfs_proto::consensus::TARGET_VOTER_COUNT;
+use heronfs_routing::Router;
 use heronfs_sim::{FileVersion, HostId, Simulation};
 
-use crate::fixture::{Cluster, SECOND, get_group};
+use crate::fixture::{Cluster, SECOND, build_path, get_group};
 
 fn put_files(cluster: &mut Cluster, prefix: &str) -> Vec<FileVersion> {
     (0..12).map(|index| cluster.put(&format!("{prefix}{index}"), 1).unwrap()).collect()
@@ -81,4 +82,42 @@ fn volume_that_the_discarded_side_has_deleted_keeps_its_new_files() {
     delete_volume(&mut cluster);
     cluster.heal_network();
     assert_new_files_keep_their_copies(&mut cluster);
+}
+
+#[test]
+fn holder_ignores_the_discarded_index_after_a_power_cut() {
+    let mut cluster = Cluster::start(3, 24);
+    let files = put_files(&mut cluster, "old");
+    cluster.advance_time(40 * SECOND);
+    let voters = cluster.list_voters(get_group());
+    let others = cluster.list_other_peers(&voters);
+    let minority = [&voters[..3], &others].concat();
+    let client = force_recoveries(&mut cluster, &minority, &[get_group()]);
+    let router = Router::new(vec![cluster.get_contact(minority[0]).address]);
+    cluster.run_operation(client, async move |mut io| {
+        io.router = router;
+        io.edit(&build_path("old0"), &build_path("copy"), 1..2).await.unwrap()
+    });
+    cluster.advance_time(2 * SECOND);
+    let mut holders = minority.clone();
+    holders.retain(|&host_id| cluster.get_hosted_group(host_id, get_group()).is_none());
+    cluster.apply_to_each(&minority, Simulation::power_off);
+    let count_chunks = |cluster: &Cluster| {
+        Vec::from_iter(files.iter().map(|&file| {
+            cluster.list_file_holders(file).iter().filter(|id| minority.contains(id)).count()
+        }))
+    };
+    let expected_counts = count_chunks(&cluster);
+    remove_files(&mut cluster, "old");
+
+    // Only the discarded index answers while the voters of the forced one are off.
+    cluster.heal_network();
+    cluster.apply_to_each(&holders, Simulation::start_peer);
+    cluster.advance_time(60 * SECOND);
+    let counts = count_chunks(&cluster);
+    assert!(
+        counts.iter().zip(&expected_counts).all(|(count, min_count)| count >= min_count),
+        "{counts:?}"
+    );
+    cluster.accept_lost_log();
 }
