@@ -120,6 +120,7 @@ These are by a model that wrote none of the queue. It checked what the clients w
 | run | faults | result |
 |---|---|---|
 | `python3 -m audit mounts`, 12 peers, 240 s | 40 | No violation; 24 closes of the jobs got `EIO`. |
+| The same after the fixes below, 150 s | 24 | No violation. In a first run of that seed the host's disk filled up, and the cluster with it: the checker reported 29 errors without a fault and 2 lost appends. Both appends were recovery files, and the next change in their directories got `EIO`. |
 | Two mounts of one cache directory of 4 MiB, `--timeout 1s`, 250 s in all: a shared log, renames, markers, a counter under `flock` | 149 kills or stops, 47 outages, 49 full disks | No lost, repeated or reordered file in 8,875 successful closes and 80 with `EIO`. |
 | SQLite on both, with a shared rollback journal and in WAL mode, 300 s | 11 kills or stops, 61 outages, 16 full disks | Each database was intact, and had each acknowledged transaction. The WAL processes ended early; a later run showed `SIGBUS`, as in 0.2.0. |
 
