@@ -51,3 +51,11 @@ Real peers, one run each of the trigger above, with 60 files:
 **Limits.** Version numbers repeat if the image is of a volume that had no command under 0.2.0, or if the voters resume from a snapshot of their memory.
 If the clocks return to the time of the image, and the lost log had a generation of its own, the two skips differ only by the timing of the starts: about one
 chance in 10^4 for the version numbers of 1,000 writes, and in 10^7 for their blobs (estimated). The comparison of content ([reclaim.md](reclaim.md)) covers the blobs.
+
+## An independent check
+
+From reading, nothing needs small or dense numbers. Inode numbers hash the version, the markers of locks use bits 62 and 63, and the labels of deadlocks and the records of expired
+locks take the node ID modulo 2^33 and 2^16. The JSON output stays below 2^53 for at least 512 random skips. Two narrow cases were not reproduced, and remain:
+
+- An image from before `upgrade finalize` has no recorded generation. If the restored leader logs a command without a proposer first, the skip covers only the time since that command.
+- If a generation is older than the random gap of a forced recovery, at most 204 days, both sides of a partition skip by their clocks. Their version numbers are then a million apart for each second between their recoveries.

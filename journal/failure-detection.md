@@ -33,6 +33,7 @@ adjacent failures it took 3.0, 3.2, 3.5 and 3.5 s.
 | After 45 adjacent failures the gap stayed open, probably because replies named long links into the gap, which are probed rarely. | A routing reply always names the nearest near neighbors too, and an exchange asks both adjacent peers (made together). | over 5 s | under 5 s (the test's bound) |
 | The property test reported a clone after a plain restart: a paused neighbor read the old and the new process's messages interleaved. | Only alternations at least 500 ms apart count, and the replaced process is probed. | false reports | none |
 | A later input did it again: a neighbor read the old process's messages in two bursts over 500 ms apart, which made 4 alternations. No count or interval is safe against arbitrary delays, and the false verdict ignores the live process in half of the cases. | A clone needs an answer from both incarnations to a `FindPeers` for a key drawn after both were seen. Peers of 0.2.0 echo that key too. A nonce in `Probe` would have changed the wire format. | false reports | none possible |
+| With real peers, a clone that advertised the address of its original was no longer reported: every challenge reached the same process. | The process that has answered is kept, and the other is reported if it still sends 60 s after the challenge. A false report can no longer exclude the live process. | no report in 30 s | a report after 62 s |
 
 On a shared processor that serves only 10 events a second for each peer, 300 peers that start at once converge within 30 s and
 remove no live neighbor. The harness has no cost for TLS handshakes, which dominate a real mass start.

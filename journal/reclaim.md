@@ -60,4 +60,25 @@ not survive a restart.
 - `tests/check_mutations.py` has an entry for each mechanism.
 - [performance.md](../docs/performance.md#queries-of-holders) has the load at 4,000 peers. With the longer hint, the deletion pulls nothing.
 
-**Not measured:** the time of `fsck` and of a commit with the added reads of trailers, and the cost of the queries at the voters.
+- `fsck` of 2,000 files of 1 KB on 9 peers takes 0.92 to 0.97 s, against 0.53 to 0.56 s in 0.2.0 (measured: 3 runs each, debug builds, cached trailers, a busy machine).
+
+**Not measured:** `fsck` on rotating disks, a commit with the added reads of trailers, and the cost of the queries at the voters.
+
+## An independent attempt to break it
+
+| fault | cause | change |
+|---|---|---|
+| A restore of the root's and the volume's voters, or a forced recovery of both, undid `volume delete`. Peers then deleted the copies of new, acknowledged files. | As in 0.2.0, a peer remembered the root's report until it restarted, and that overrode even the answer "live". | A report applies only to the segments whose check failed before it. Forgetting it at the next answer was rejected: the first check of a new upload can time out. |
+| After that forced recovery the group stayed at 3 of 9 voters. | The former voters ignored its messages until they restarted. | They do so for 60 s. |
+| The forced side lost power 2 s after a write, and its holders started before its voters. They deleted their chunks on the discarded index's answers. | The epoch had no fsync. The random runs only killed the processes. | An epoch is fsynced. The marker of an uncompared pull is not: that would add up to 10 fsyncs a second to a repair, and its loss only leaves the comparison to the scrub. |
+| The copy histogram omitted chunks at the keys of a peer that had started with a failed disk. | It makes no decisions, so nothing evaluated a segment again that had waited for a snapshot. | The histogram itself waits. |
+
+These held:
+
+- Simulated: 400 new seeds of `--lost-log`, half of them before the changes, and 60 ordinary ones.
+- Simulated, at least 47 seeds with 14 to 30 peers: two forced recoveries in turn. The majority had removed the originals, the partition ended at once after three copies, and
+  in half of the seeds a peer was off meanwhile. Every acknowledged copy kept 3 to 6 replicas.
+- 12 real peers, half of them on 0.2.0: an outage of 6 with removals, their return, a rollback to 0.2.0 after the pulls, an upgrade and `upgrade finalize`. Each of 44 live
+  chunks ended with 6 copies, and no dead one remained. No recovery was forced, so 0.2.0 has not read a stored epoch.
+- 5 real peers, with one killed and one stopped during writes: the chunks with 3 copies had 5 within 8 s of the return, in 3 of 3 rounds.
+- From reading: a pending blob is never compared; hashes are read linearizably; a late voter with a lost log has no Raft instance, and so gives no tentative answer.
