@@ -104,9 +104,9 @@ No test lost a write, gave a stale read or found two states that differ.
 
 | method | extent |
 |---|---|
-| Random faults with jobs that start and end up to 1.5 s late and out of order, failed fsyncs, slow links, and states that become large during the run. Each disk's state and spare copy is compared by its bytes with all others at the same entry. | 280 seeds, 54,476 acknowledged writes |
+| Random faults with jobs that start and end up to 1.5 s late and out of order, failed fsyncs, slow links, and states that become large during the run. Each disk's state and spare copy is compared by its bytes with all others at the same entry. | 280 seeds before the fixes below and 120 after them, 76,041 acknowledged writes |
 | Random lifecycles with delayed jobs, and up to 40 writes on each side of a forced recovery, so that kept copies and archives diverge. This variant is not in the repository. | 120 seeds, 23,470 writes |
-| 10 real peers with 15,000 files and two writers: half of them 0.2.0 with wiped indexes of both releases, a rollback, `upgrade finalize` just after a wipe, and ten rounds of kills. The states were compared after each stage. | One run before the fixes below, 1,959 writes |
+| Real peers with 15,000 files and two writers: half of them 0.2.0 with wiped indexes of both releases, a rollback, `upgrade finalize` just after a wipe, and ten rounds of kills. The states were compared after each stage. | 10 peers before the fixes and 5 after them, 4,178 writes |
 
 Reading the code for what a *stalled* peer does found six faults of liveness and bounds. Random faults could not, because each phase ends by repairing every disk.
 `stalled_members.rs` has their tests.
