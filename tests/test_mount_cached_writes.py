@@ -145,8 +145,8 @@ def test_full_spool_does_not_split_an_append(cluster, directory, prefix, tmp_pat
     record_bytes = 300_000
     directory.write_remote("log", b"")
     with (
-        cluster.start_mount(tmp_path, "--spool-limit", "2MiB"),
-        open(tmp_path / "data" / prefix / "log", "a+b", buffering=0) as file,
+        cluster.start_mount(tmp_path / "mount", "--spool-limit", "2MiB", "--cache-dir", tmp_path),
+        open(tmp_path / "mount/data" / prefix / "log", "a+b", buffering=0) as file,
     ):
         for _ in range(8):
             assert file.write(b"a" * record_bytes) == record_bytes

@@ -54,8 +54,8 @@ def test_unfinished_file_is_as_on_a_local_disk(
 def test_full_spool_publishes_a_prefix_of_the_file(cluster, directory, prefix, tmp_path):
     content = bytes(range(256)) * (4 * MIB // 256)
     with (
-        cluster.start_mount(tmp_path, "--spool-limit", "2MiB"),
-        open(tmp_path / "data" / prefix / "file", "wb", buffering=0) as file,
+        cluster.start_mount(tmp_path / "mount", "--spool-limit", "2MiB", "--cache-dir", tmp_path),
+        open(tmp_path / "mount/data" / prefix / "file", "wb", buffering=0) as file,
     ):
         file.write(content)
         published = directory.read_remote("file")

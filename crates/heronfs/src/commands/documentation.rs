@@ -79,6 +79,9 @@ mod tests {
             assert!(!rows.is_empty(), "docs/cli.md has no row for `{name}`");
             let words = rows.iter().flat_map(|row| row.split([' ', '[', ']']));
             let mut documented = BTreeSet::from_iter(words.filter(|word| word.starts_with('-')));
+            if command.get_arguments().any(Arg::is_last_set) {
+                assert!(documented.remove("--"), "docs/cli.md omits `{name} --`");
+            }
             for option in command.get_arguments().filter(is_own_option) {
                 let long = option.get_long().map(|long| format!("--{long}"));
                 let forms =
