@@ -119,6 +119,10 @@ No loss, wrong byte or hang appeared in these, each run once on a loaded machine
 - 12 and 16 processes that append, edit, truncate, map and lock one file on two mounts for 15 s, also with a daemon paused for 150 ms in every 450. No append got `EOPNOTSUPP`.
 - Writes that fail or are short with `ENOSPC` and `EDQUOT`, beside a reader and before one.
 
+Debian's Linux 6.1 ran under QEMU's software emulation, with the cluster inside it. The model's sequences passed there, as did the mount tests of `test_mount_cached_writes.py`,
+the first 20 cases of `test_mount_asynchronous_io.py` and the first 3 of `test_mount_open_files.py`. The extension by 80 MiB passed alone in 114 s. Beside a second emulator it failed once,
+after over a minute in its `close`; the error was not captured. No other test has run on 6.1.
+
 Two apparent losses were the tools': `gdbmtool` exits 0 when its lock is refused, and fio's `mmap` engine fails with `offset_increment` on a local disk too.
 
 ## What remains, and why
