@@ -2,6 +2,7 @@
 
 import errno
 import os
+import socket
 import subprocess
 import sys
 
@@ -101,3 +102,36 @@ def test_marker_fails_once_if_the_output_conflicts_at_the_exit_of_its_job(direct
     with expect_errno(errno.EIO):
         CHANGES.get(change, lambda _: (directory / "markers/done").mkdir())(directory / "state")
     (directory / "later").mkdir()
+
+
+@pytest.mark.parametrize("is_closed", [True, False])
+def test_conflict_at_the_release_of_another_descriptor_is_reported_once(directory, is_closed):
+    """The job's `close` reports it. The marker does if the job exits instead."""
+    directory.write_remote("output", b"old")
+    source = """
+import ctypes, mmap, os, sys
+descriptor, libc, zero = os.open(sys.argv[1], os.O_RDWR), ctypes.CDLL(None), ctypes.c_long(0)
+libc.mmap.restype = ctypes.c_void_p
+address = libc.mmap(None, ctypes.c_size_t(3), 3, mmap.MAP_SHARED, descriptor, zero)
+ctypes.memmove(address, b"new", 3)
+assert libc.sync_file_range(descriptor, zero, zero, 7) == 0
+if input("stored"):
+    os.close(descriptor)
+"""
+    # The end of a socket releases the descriptors in it without a flush.
+    sender, receiver = socket.socketpair()
+    with sender, receiver:
+        with open(directory / "output", "ab") as file:
+            socket.send_fds(sender, [b"."], [file.fileno()])
+        argv = [sys.executable, "-c", source, directory / "output"]
+        job = subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        job.stdout.read(1)
+        directory.write_remote("output", b"remote")
+    with job:
+        (directory / "unrelated").mkdir()
+        job.communicate(b"close\n" if is_closed else b"\n")
+    assert job.returncode == is_closed
+    if not is_closed:
+        with expect_errno(errno.EIO):
+            (directory / "done").mkdir()
+    (directory / "done").mkdir()

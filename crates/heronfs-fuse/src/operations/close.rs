@@ -58,7 +58,15 @@ impl FileSystem {
         if inode.lock_state().draft.is_some() {
             self.check_detachment();
         }
-        inode.lock_state().get_handle(handle_id).map(drop)
+        let result = inode.lock_state().get_handle(handle_id).map(drop);
+        // A commit by another process has lost the stores of this one, which ignores the result.
+        if result.is_err()
+            && inode.lock_state().kernel_cache.rename_error.is_some()
+            && is_exiting(thread_id)
+        {
+            self.record_unreported_failure(&inode, get_session_id(thread_id));
+        }
+        result
     }
 
     async fn commit_at_close(
@@ -175,11 +183,12 @@ impl FileSystem {
             }
             handle
         };
-        if handle.is_some_and(|handle| handle.is_writer) {
+        if let Some(handle) = handle.filter(|handle| handle.is_writer) {
             let session_id = self.get_closer_session_id(handle_id);
             let _registration = self.register_release(&inode, handle_id);
-            let has_stores =
-                inode.lock_state().draft.as_ref().is_some_and(|it| it.has_anonymous_writes);
+            // Only a readable handle has mappings. The stores of another are reported by its `close`.
+            let has_stores = (handle.is_readable || !self.has_unclosed_mappable_handle(&inode))
+                && inode.lock_state().draft.as_ref().is_some_and(|it| it.has_anonymous_writes);
             let result = self.commit_if(&inode, is_abandoned).await;
             inode.lock_state().implicit_commit_id = None;
             if result.is_err() && has_stores {

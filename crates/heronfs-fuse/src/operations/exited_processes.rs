@@ -68,6 +68,14 @@ impl FileSystem {
         self.unawaited_commits.flushed_handles.lock().get(&handle_id)?.session_id
     }
 
+    /// Returns whether a handle can modify pages of `inode`, and none of its descriptors was closed yet.
+    pub(super) fn has_unclosed_mappable_handle(&self, inode: &Inode) -> bool {
+        let flushed_handles = self.unawaited_commits.flushed_handles.lock();
+        inode.lock_state().handles.iter().any(|(handle_id, handle)| {
+            handle.is_readable && handle.is_writer && !flushed_handles.contains_key(handle_id)
+        })
+    }
+
     /// Makes later changes wait until the result is dropped.
     pub(crate) fn register_interrupted_close(&self) -> DropGuard {
         self.unawaited_commits.interrupted_closes.register_operation(BootTime::now())
