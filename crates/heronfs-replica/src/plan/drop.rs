@@ -16,6 +16,10 @@ const OFFER_INTERVAL: Duration = Duration::from_secs(60);
 /// A surplus that outlasts this is dropped by the next holder, because the worst may not reach 6
 /// witnesses. It exceeds the queue of drops after a morning.
 const SURPLUS_TIMEOUT: Duration = Duration::from_secs(180);
+/// The same while a guest has a copy. A member that drops instead only turns the guest's drop
+/// into a move, and competes for the same witnesses. With the rank delays of 6 members, it stays below
+/// the 15 minutes in which a count must return to its range.
+const GUEST_SURPLUS_TIMEOUT: Duration = Duration::from_secs(480);
 /// Each better holder waits this much longer.
 const SURPLUS_RANK_DELAY: Duration = Duration::from_secs(45);
 
@@ -56,13 +60,15 @@ pub(crate) fn plan_drops(
     let holders = rank_holders(context);
     let mut drops = Vec::new();
     if surplus != 0 {
+        let has_guest = census.list_holders().any(|holder| holder.state.flags.is_guest);
+        let timeout = if has_guest { GUEST_SURPLUS_TIMEOUT } else { SURPLUS_TIMEOUT };
         let mut kept = CopyCounts::default();
         let worse_counts = (0..holders.len() as u32).rev();
         for (holder, worse_count) in holders.into_iter().zip(worse_counts) {
             let is_overdue = holder.is_local()
                 && get_surplus_start(context).is_some_and(|since| {
                     context.now - since
-                        >= SURPLUS_TIMEOUT + SURPLUS_RANK_DELAY * worse_count.saturating_sub(1)
+                        >= timeout + SURPLUS_RANK_DELAY * worse_count.saturating_sub(1)
                 });
             let chunks = if is_overdue { surplus } else { kept.select_at_least(MAX_COPIES) };
             drops.push((holder, holder.state.held & chunks, MAX_COPIES));

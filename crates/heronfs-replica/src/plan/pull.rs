@@ -303,10 +303,12 @@ impl<'a> Planner<'a> {
             let is_able =
                 can_pull(self.context.config, peer) && !is_stalled && !view.is_suspected(peer_id);
             if is_able && deficit & !(state.held | state.pulling) != 0 {
-                let is_holder = state.held | state.pulling != 0;
+                let is_repair = deficit & self.repairs != 0;
+                // A fill gets 1% of a busy downlink, which costs more than a further partial holder.
+                let is_holder =
+                    state.held | state.pulling != 0 && (is_repair || !peer.downlink_busy);
                 // A repaired copy is surplus when the absent holders return, so it may become a guest.
-                let is_preferred =
-                    deficit & self.repairs != 0 || swarm.is_placement_member(peer_id);
+                let is_preferred = is_repair || swarm.is_placement_member(peer_id);
                 ranking.add_receiver(peer, segment_bytes, is_preferred, is_holder, 1.0);
             }
         }

@@ -12,4 +12,5 @@ mod moves;
 mod rank;
 mod reclaim;
 mod repair;
+mod returns;
 mod slow_links;
