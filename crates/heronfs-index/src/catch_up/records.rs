@@ -15,7 +15,7 @@ use rand::RngExt;
 use super::offers::{Offers, RequestTimeout, VoterOffer};
 use super::send_message;
 use crate::context::Context;
-use crate::database::{StorageResult, SyncNumber};
+use crate::database::{Pending, StorageResult, SyncNumber};
 use crate::node::RaftNode;
 use crate::store::SpareCopy;
 
@@ -73,6 +73,8 @@ pub(super) struct RecordFetch {
     timeout_counts: BTreeMap<PeerId, u32>,
     /// The sync and the size of each imported response that is not yet durable.
     unsynced: VecDeque<(SyncNumber, usize)>,
+    /// The number of imported records. It is present once all ranges are received.
+    imported_count: Option<Pending<u64>>,
 }
 
 impl RecordFetch {
@@ -91,6 +93,7 @@ impl RecordFetch {
             timeout: RequestTimeout::new(),
             timeout_counts: BTreeMap::new(),
             unsynced: VecDeque::new(),
+            imported_count: None,
         }
     }
 
@@ -124,6 +127,9 @@ impl RecordFetch {
         node: &mut RaftNode,
         offers: &mut Offers,
     ) -> StorageResult<RecordStatus> {
+        if self.imported_count.is_some() {
+            return self.finish_import(context, node);
+        }
         let is_searching = self.snapshot.is_none()
             || (self.source_ids.len() < SOURCE_COUNT
                 && context.now - self.start < SELECTION_TIME.end);
@@ -155,11 +161,30 @@ impl RecordFetch {
         if !self.idle_ranges.is_empty() || !self.requests.is_empty() {
             return Ok(RecordStatus::Running);
         }
-        let (metadata, record_count) = self.snapshot.take().expect("a source has sent the records");
-        let (group, duration) = (context.group_id, context.now - self.start);
-        tracing::info!(%group, index = self.index, record_count, ?duration, "received an index snapshot");
-        let copy = SpareCopy { metadata, time: context.host.wall_time };
-        node.store_mut().complete_import(&context.host.database, copy, record_count)?;
+        self.imported_count = Some(node.store().count_imported_records(&context.host.database));
+        self.finish_import(context, node)
+    }
+
+    /// Makes the import the spare copy, or deletes it if `imported_count` differs from the sources' count.
+    fn finish_import(
+        &mut self,
+        context: &Context,
+        node: &mut RaftNode,
+    ) -> StorageResult<RecordStatus> {
+        let Some(record_count) = self.imported_count.as_ref().and_then(Pending::take_value) else {
+            return Ok(RecordStatus::Running);
+        };
+        let (metadata, expected_count) =
+            self.snapshot.take().expect("a source has sent the records");
+        let (group, index, duration) = (context.group_id, self.index, context.now - self.start);
+        if record_count == expected_count {
+            tracing::info!(%group, index, record_count, ?duration, "received an index snapshot");
+            let copy = SpareCopy { metadata, time: context.host.wall_time };
+            node.store_mut().set_spare_copy(&context.host.database, Some(copy))?;
+        } else {
+            tracing::error!(%group, index, record_count, expected_count, "discarded an index snapshot with a wrong record count");
+            node.store_mut().clear_spare_slot(&context.host.database)?;
+        }
         Ok(RecordStatus::Ended)
     }
 

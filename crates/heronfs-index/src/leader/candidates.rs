@@ -26,6 +26,8 @@ const COPY_SEARCH_DELAY: Duration = Duration::from_millis(100);
 const COPY_SEARCH_TIMEOUT: Duration = Duration::from_secs(10);
 /// A learner that was short of space is the last choice for this long.
 const SHORTAGE_RETENTION: Duration = Duration::from_secs(600);
+/// A peer whose invitation has expired displaces no learner that is short of space for this long.
+const EXPIRED_INVITATION_RETENTION: Duration = Duration::from_secs(30);
 
 /// A peer that would spread the group over more hosts or zones than a voter, or has a faster disk.
 #[derive(Clone, Copy, Debug)]
@@ -48,6 +50,8 @@ pub(super) struct Candidates {
     copy_search: Option<(BootTime, BTreeSet<PeerId>)>,
     /// When each peer was last a learner that was short of space.
     shortage_times: BTreeMap<PeerId, BootTime>,
+    /// When an invitation of each peer last expired.
+    expiry_times: BTreeMap<PeerId, BootTime>,
     pub(super) slow_disks: SlowDisks,
 }
 
@@ -77,6 +81,7 @@ impl Candidates {
         }
         (self.swarm, self.last_update) = (swarm, context.now);
         self.shortage_times.retain(|_, time| context.now - *time < SHORTAGE_RETENTION);
+        self.expiry_times.retain(|_, time| context.now - *time < EXPIRED_INVITATION_RETENTION);
         let voter_ids = configuration.voters.values().map(|contact| contact.peer_id);
         let outside_ids = voter_ids.filter(|peer_id| self.get_peer(*peer_id).is_none());
         let get_start = |peer_id| self.outside_since.get(&peer_id).copied().unwrap_or(context.now);
@@ -154,13 +159,19 @@ impl Candidates {
         self.shortage_times.insert(peer_id, now);
     }
 
-    /// Restarts [`SHORTAGE_RETENTION`] for every peer, so that none displaces a learner in a long transfer.
+    pub(super) fn record_expired_invitation(&mut self, now: BootTime, peer_id: PeerId) {
+        self.expiry_times.insert(peer_id, now);
+    }
+
+    /// Restarts [`SHORTAGE_RETENTION`] and [`EXPIRED_INVITATION_RETENTION`] for every peer, so that none
+    /// displaces a learner in a long transfer.
     pub(super) fn renew_shortages(&mut self, now: BootTime) {
-        self.shortage_times.values_mut().for_each(|time| *time = now);
+        let times = self.shortage_times.values_mut().chain(self.expiry_times.values_mut());
+        times.for_each(|time| *time = now);
     }
 
     /// Returns whether `peer_id` was recently a learner that was short of space, and a peer outside
-    /// `configuration` was not.
+    /// `configuration` has neither been one nor let an invitation expire.
     pub(super) fn has_alternative_with_space(
         &self,
         configuration: &Configuration,
@@ -169,6 +180,7 @@ impl Candidates {
         let is_alternative = |peer: &Arc<PeerInfo>| {
             can_become_voter(peer)
                 && !self.shortage_times.contains_key(&peer.peer_id())
+                && !self.expiry_times.contains_key(&peer.peer_id())
                 && configuration.list_members().all(|(_, it)| it.peer_id != peer.peer_id())
         };
         self.shortage_times.contains_key(&peer_id) && self.swarm.iter().any(is_alternative)

@@ -141,7 +141,12 @@ impl Membership {
             now - offer.time < OFFER_TIMEOUT
                 && node.configuration.get_contact(offer.sender.member_id).is_none()
         });
-        self.invitations.retain(|_, time| now - *time < INVITATION_INTERVAL);
+        let expired = self.invitations.extract_if(.., |_, time| now - *time >= INVITATION_INTERVAL);
+        for (peer_id, _) in expired {
+            if node.configuration.list_members().all(|(_, member)| member.peer_id != peer_id) {
+                self.candidates.record_expired_invitation(now, peer_id);
+            }
+        }
         let disks =
             node.configuration.learners.keys().map(|id| followers.get_disk_state(context, *id));
         let sync_latency = disks.map(|disk| disk.get_sync_latency()).min().unwrap_or_default();

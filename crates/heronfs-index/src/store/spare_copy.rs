@@ -4,7 +4,6 @@
 //! bring it up to date, and Raft then receives it like any Raft snapshot.
 
 use bytes::Bytes;
-use heronfs_namespace::StorageError;
 use heronfs_proto::codec::decode;
 use heronfs_proto::consensus::{LogEntry, LogPosition, SnapshotMetadata};
 use heronfs_proto::index::UnixTime;
@@ -47,7 +46,7 @@ impl Store {
         database.write(move |transaction| namespace.import_page(transaction, &data))
     }
 
-    pub(super) fn set_spare_copy(
+    pub(crate) fn set_spare_copy(
         &mut self,
         database: &Database,
         copy: Option<SpareCopy>,
@@ -66,21 +65,12 @@ impl Store {
         database.discard_table(self.get_spare_namespace().table_name())
     }
 
-    /// Declares that the queued imports complete `copy`, which has `record_count` records.
-    pub(crate) fn complete_import(
-        &mut self,
-        database: &Database,
-        copy: SpareCopy,
-        record_count: u64,
-    ) -> StorageResult {
+    /// Counts the records in the spare slot after the queued imports.
+    pub(crate) fn count_imported_records(&self, database: &Database) -> Pending<u64> {
         let namespace = self.get_spare_namespace();
-        database.write(move |transaction| {
-            let table = transaction.open_table(RawTable::new(namespace.table_name()))?;
-            (table.len()? == record_count)
-                .then_some(())
-                .ok_or(StorageError::Inconsistent("an imported Raft snapshot lacks records"))
-        })?;
-        self.set_spare_copy(database, Some(copy))
+        database.read_after_writes(self.get_key(), move |transaction| {
+            Ok(transaction.open_table(RawTable::new(namespace.table_name()))?.len()?)
+        })
     }
 
     /// Applies the committed `entries`, which follow the position of the spare copy, to that.

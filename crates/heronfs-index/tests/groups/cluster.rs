@@ -88,6 +88,8 @@ pub struct Cluster {
     /// Directed links that lose everything.
     pub cut_links: BTreeSet<(usize, usize)>,
     pub filter: Filter,
+    /// The next response with a part of a key range claims to be complete. That resets this field.
+    pub omits_next_ranges: bool,
     pub message_count: u64,
     pub snapshot_page_count: u64,
     pub snapshot_bytes: usize,
@@ -125,6 +127,7 @@ impl Cluster {
             loss_probability: 0.0,
             cut_links: BTreeSet::new(),
             filter: Box::new(|_, _, _| true),
+            omits_next_ranges: false,
             message_count: 0,
             snapshot_page_count: 0,
             snapshot_bytes: 0,
@@ -340,6 +343,13 @@ impl Cluster {
                 // No root group runs here. Each peer reports as if it had caught up with one.
                 if let MessageBody::State(state) = &mut *message.body {
                     state.lacks_root_state = false;
+                }
+                if let MessageBody::CatchUp { message, .. } = &mut *message.body
+                    && let CatchUpMessage::Records { remaining_ranges, .. } = message
+                    && !remaining_ranges.is_empty()
+                    && std::mem::take(&mut self.omits_next_ranges)
+                {
+                    remaining_ranges.clear();
                 }
                 let target = self.peers.iter().position(|peer| peer.contact == to);
                 let target = target.unwrap_or_else(|| self.find_peer(to.peer_id));

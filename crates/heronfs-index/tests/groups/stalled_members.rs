@@ -163,3 +163,31 @@ fn entries_are_fetched_although_several_voters_fail_to_send_them() {
     cluster.start(voters[4]);
     cluster.check_voters(5, 1050);
 }
+
+#[test]
+fn peer_that_is_short_of_space_becomes_a_voter_if_the_other_ignores_invitations() {
+    let mut cluster = Cluster::with_large_group(9, 11, 20);
+    let voters = cluster.list_voters();
+    let others = Vec::from_iter((0..11).filter(|peer| !voters.contains(peer)));
+    cluster.peers[others[0]].storage.set_accepted_writes(AcceptedWrites::Removals);
+    let silent_peer = others[1];
+    cluster.filter = Box::new(move |_, destination, _| destination != silent_peer);
+    cluster.link_bytes_per_second = Some(100_000.0);
+    cluster.power_off(voters[8]);
+    assert!(cluster.run_until(seconds(120), |cluster| cluster.peers[others[0]].hosting.is_some()));
+}
+
+#[test]
+fn import_that_lacks_records_is_repeated_without_discarding_the_database() {
+    let mut cluster = Cluster::with_large_group(10, 5, 12);
+    let voters = cluster.list_voters();
+    cluster.replace_disk(voters[4], MemoryStorage::default());
+    wait_for_partial_snapshot(&mut cluster);
+    let learners = cluster.get_report(voters[0]).unwrap().configuration.learners;
+    (cluster.link_bytes_per_second, cluster.omits_next_ranges) = (None, true);
+    cluster.check_voters(5, 3000);
+    assert!(!cluster.omits_next_ranges);
+    // A peer that reopens its database gets a new member ID.
+    let configuration = cluster.get_report(voters[0]).unwrap().configuration;
+    assert!(configuration.voters.contains_key(learners.keys().next().unwrap()));
+}
