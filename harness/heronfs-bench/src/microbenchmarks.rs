@@ -19,6 +19,7 @@ use crate::local_job::ClusterArguments;
 
 const RANGE_BYTES: u64 = 256 << 10;
 const SMALL_FILE_BYTES: u64 = 16 << 10;
+const INDEX_REQUEST_COUNT: usize = 1000;
 
 #[derive(Args)]
 pub struct Arguments {
@@ -60,7 +61,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         bench.measure_library_ranges()?;
         bench.measure_process_ranges()?;
         bench.measure_library_writes()?;
-        bench.measure_small_files()
+        bench.measure_small_files()?;
+        bench.measure_index_requests()
     })
 }
 
@@ -240,6 +242,27 @@ impl Bench<'_> {
         Ok(())
     }
 
+    /// Prints the latency of warm index requests that transfer no chunk.
+    fn measure_index_requests(&self) -> anyhow::Result<()> {
+        let (runtime, client) = self.connect_client()?;
+        for is_write in [true, false] {
+            let mut milliseconds = Vec::new();
+            for index in 0..INDEX_REQUEST_COUNT {
+                let (path, start) = (format!("/data/links/{index}").parse()?, Instant::now());
+                if is_write {
+                    let (target, options) = ("target".to_owned(), WriteOptions::default());
+                    runtime.block_on(client.create_symlink(&path, target, options))?;
+                } else {
+                    runtime.block_on(client.stat(&path))?;
+                }
+                milliseconds.push(start.elapsed().as_secs_f64() * 1e3);
+            }
+            let operation = if is_write { "symlink" } else { "stat" };
+            self.print_figure(&format!("library {operation}: time"), "ms", milliseconds)?;
+        }
+        Ok(())
+    }
+
     fn measure_process_ranges(&self) -> anyhow::Result<()> {
         self.measure_ranges("256 KiB cat process", |offset| {
             let range = [format!("--offset={offset}"), format!("--length={RANGE_BYTES}")];
@@ -280,6 +303,9 @@ impl Bench<'_> {
                 "{name} has wrong bytes"
             );
         }
-        Ok(())
+        let start = Instant::now();
+        run_checked(&mut self.runner.build_command(&["fsck", "/data/tree"]))?;
+        let name = format!("fsck of {} files", names.len());
+        Ok(self.print_figure(&name, "s", [start.elapsed().as_secs_f64()])?)
     }
 }
