@@ -108,3 +108,14 @@ In runs 2 and 3, whose `stat` is unchanged, it is 6% and 11% above the run befor
 ## Not measured
 
 `fast_readers` and `weekend` have not run at full size, with either commit.
+
+## Checks of the same code
+
+Development builds on a machine with a load average of 30 to 70, one run each.
+
+| check | commit | result |
+|---|---|---|
+| `python3 -m differential`, seeds 0 to 9,999 | 48b197d7 | No difference; 34,731 acknowledgements. |
+| `concurrent_mounts.py 600` | 48b197d7 | Passed, with 17,400 acknowledged appends. Before that commit, 2 of 5 shorter runs failed: a conflict at an appender's release gave `EIO` to an unrelated process. |
+| `python3 -m audit locks`, 9 peers, 420 s | 5851e856 | No violation in 11 faults. Outside them, jobs get the `ESTALE` of a lock holder beside an outdated reader. |
+| `python3 -m audit run`, 24 peers, 240 s | 5851e856 | No violation in 21,504 operations and 25 faults. |

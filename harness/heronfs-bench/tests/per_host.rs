@@ -83,5 +83,5 @@ fn microbenchmarks_print_every_figure() {
     let output = Command::new(get_program()).args(arguments.split(' ')).output().unwrap();
     assert!(output.status.success(), "{output:?}");
     let figures = serde_json::Deserializer::from_slice(&output.stdout).into_iter::<Value>();
-    assert_eq!(figures.filter(|figure| figure.as_ref().unwrap()["p50"].is_number()).count(), 21);
+    assert_eq!(figures.filter(|figure| figure.as_ref().unwrap()["p50"].is_number()).count(), 24);
 }
