@@ -11,6 +11,7 @@ import sqlite3
 import struct
 import subprocess
 import sys
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -19,6 +20,8 @@ from local_cluster import TIMEOUT_S
 LOCK_KINDS = ("flock", "posix", "ofd")
 LOCK_TYPES = {"SH": fcntl.F_RDLCK, "EX": fcntl.F_WRLCK, "UN": fcntl.F_UNLCK}
 STRUCT_FLOCK = struct.Struct("hhqqi4x")
+# In Python 3.11, concurrent calls of `ast.parse` can raise `SystemError`.
+PARSER_LOCK = threading.Lock()
 
 
 def set_lock(
@@ -101,7 +104,9 @@ class LockProcess(subprocess.Popen):
 
     def receive_result(self) -> object:
         assert self.has_result(TIMEOUT_S), f"no result in {TIMEOUT_S} s"
-        return ast.literal_eval(self.stdout.readline())
+        line = self.stdout.readline()
+        with PARSER_LOCK:
+            return ast.literal_eval(line)
 
     def run_call(self, *call: object) -> object:
         self.start_call(*call)
