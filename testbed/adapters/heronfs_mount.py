@@ -1,5 +1,7 @@
 """heronfs through `heronfs mount`: ordinary programs read, write, list and delete."""
 
+import threading
+from collections import defaultdict
 from functools import partial
 from pathlib import Path
 
@@ -10,6 +12,10 @@ from harness.tasks import run_concurrently
 
 
 class HeronfsMountAdapter(heronfs.HeronfsAdapter):
+    def __init__(self, binary: Path | None) -> None:
+        super().__init__(binary)
+        self._mount_locks: dict[int, threading.Lock] = defaultdict(threading.Lock)
+
     def start_cluster(self) -> None:
         super().start_cluster()
         clients = [host for host in self.cluster.peers if host.is_client]
@@ -46,8 +52,9 @@ class HeronfsMountAdapter(heronfs.HeronfsAdapter):
     def get_mounted_directory(self, host: Host) -> Path:
         """Mount the file system on first use."""
         path = host.directory / "mount"
-        if not path.is_mount():
-            path.mkdir(exist_ok=True)
-            host.start_daemon(self.build_client_argv(host, "mount", str(path)))
-            wait_until(path.is_mount, f"mount on host {host.index}")
+        with self._mount_locks[host.index]:
+            if not path.is_mount():
+                path.mkdir(exist_ok=True)
+                host.start_daemon(self.build_client_argv(host, "mount", str(path)))
+                wait_until(path.is_mount, f"mount on host {host.index}")
         return path / heronfs.VOLUME

@@ -25,8 +25,11 @@ def is_listening(host: Host) -> bool:
 
 
 class HeronfsS3Adapter(HeronfsAdapter):
-    def start_cluster(self) -> None:
+    def __init__(self, binary: Path | None) -> None:
+        super().__init__(binary)
         self._locks: dict[int, threading.Lock] = defaultdict(threading.Lock)
+
+    def start_cluster(self) -> None:
         super().start_cluster()
         for host in self.cluster.peers:
             if host.is_client:
