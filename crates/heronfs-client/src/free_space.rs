@@ -70,6 +70,8 @@ mod tests {
             is_link_busy: false,
             is_leaving: false,
             is_retiring: false,
+            availability_tier: None,
+            host_name: String::new(),
         }));
         peers.sort_by_key(|peer| peer.contact.peer_id.ring_key());
         peers

@@ -96,6 +96,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         is_link_busy: false,
         is_leaving: false,
         is_retiring: false,
+        availability_tier: None,
+        host_name: String::new(),
     }));
     let mut silent_listeners = Vec::new();
     for (index, (listener, network)) in stubs.into_iter().enumerate() {

@@ -23,6 +23,8 @@ pub struct PeerConfig {
     pub seeds: Vec<String>,
     /// The failure domain, such as a building; empty for none.
     pub zone: String,
+    /// The host stays on during nights, weekends and holidays, unless its history shows otherwise.
+    pub is_always_on: bool,
     /// The largest number of bytes in chunks. The default is half of the file system.
     pub capacity_bytes: Option<u64>,
     /// The free space that the peer leaves to the owner of the disk. The default is 5% of the
@@ -60,6 +62,7 @@ impl PeerConfig {
             advertised_address: None,
             seeds: Vec::new(),
             zone: String::new(),
+            is_always_on: false,
             capacity_bytes: None,
             reserve_bytes: None,
             cache_size: None,

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Contact, Incarnation, PeerId, RingKey, SegmentId};
+use crate::{AvailabilityTier, Contact, Incarnation, PeerId, RingKey, SegmentId};
 
 /// The number of buckets in [`PeerStatus::copy_histogram`].
 pub const COPY_HISTOGRAM_BUCKETS: usize = 9;
@@ -28,6 +28,22 @@ pub struct PeerSummary {
     pub is_leaving: bool,
     /// It is moving its chunks and index roles away.
     pub is_retiring: bool,
+    /// Its tier, which a peer of 0.2.0 does not report. See [`Self::get_availability_tier`].
+    #[serde(default)]
+    pub availability_tier: Option<AvailabilityTier>,
+    /// The name of its host; empty if it is unknown.
+    #[serde(default)]
+    pub host_name: String,
+}
+
+impl PeerSummary {
+    /// Returns the tier that ranks the peer as a holder and as a voter.
+    pub fn get_availability_tier(&self) -> AvailabilityTier {
+        self.availability_tier.unwrap_or(match self.is_stable {
+            true => AvailabilityTier::SOMETIMES_OFF,
+            false => AvailabilityTier::OFTEN_OFF,
+        })
+    }
 }
 
 /// Totals since the peer process started.

@@ -1,6 +1,7 @@
 //! Identifiers, time, the hash tree and the wire formats of heronfs.
 
 pub mod admin;
+mod availability;
 pub mod codec;
 pub mod consensus;
 mod content;
@@ -19,6 +20,7 @@ pub mod ring;
 mod time;
 pub mod transfer;
 
+pub use availability::*;
 pub use content::*;
 pub use epochs::*;
 pub use feature_level::*;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Contact, Incarnation, PeerId, RingKey};
+use crate::{AvailabilityTier, Contact, Incarnation, PeerId, RingKey};
 
 /// What a peer process says about itself. Neighbors learn it only from that process.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +41,15 @@ pub struct PeerInfo {
     /// `link_busy` holds for the receiving direction, as it does on the host of a reader.
     #[serde(default)]
     pub downlink_busy: bool,
+    /// Its tier, which a peer of 0.2.0 does not announce. See [`Self::get_availability_tier`].
+    #[serde(default)]
+    pub availability_tier: Option<AvailabilityTier>,
+    /// On how many of the last 28 nights it was off, if its history is long enough to tell.
+    #[serde(default)]
+    pub off_night_count: Option<u8>,
+    /// The name of its host, for operators; empty if it is unknown.
+    #[serde(default)]
+    pub host_name: String,
 }
 
 impl PeerInfo {
@@ -62,12 +71,24 @@ impl PeerInfo {
             disk_failed: false,
             detached: false,
             downlink_busy: false,
+            availability_tier: Some(AvailabilityTier::SOMETIMES_OFF),
+            off_night_count: None,
+            host_name: String::new(),
         }
     }
 
     /// Returns the peer's ID.
     pub fn peer_id(&self) -> PeerId {
         self.contact.peer_id
+    }
+
+    /// Returns the tier that ranks the peer as a holder and as a voter.
+    pub fn get_availability_tier(&self) -> AvailabilityTier {
+        // A peer of 0.2.0 announces 50 percent until it has observed a whole day.
+        self.availability_tier.unwrap_or(match self.min_hourly_uptime_percent {
+            50.. => AvailabilityTier::SOMETIMES_OFF,
+            _ => AvailabilityTier::OFTEN_OFF,
+        })
     }
 
     /// Returns whether the peer's copies count towards the copy count of a chunk.

@@ -124,6 +124,11 @@ impl Resources {
             used_bytes: host.used_bytes,
             capacity_bytes: host.capacity_bytes,
             min_hourly_uptime_percent: host.min_hourly_uptime_percent,
+            availability_tier: Some(match config.is_always_on {
+                true => heronfs_proto::AvailabilityTier::ALWAYS_ON,
+                false => defaults.get_availability_tier(),
+            }),
+            host_name: rustix::system::uname().nodename().to_string_lossy().into_owned(),
             ..defaults
         };
         let mut replica =

@@ -23,6 +23,8 @@ fn summarize_peer(peer: &PeerInfo) -> PeerSummary {
         is_link_busy: peer.link_busy,
         is_leaving: peer.leaving,
         is_retiring: peer.retiring,
+        availability_tier: Some(peer.get_availability_tier()),
+        host_name: peer.host_name.clone(),
     }
 }
 

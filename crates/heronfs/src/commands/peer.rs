@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use clap::Args;
+use clap::builder::BoolishValueParser;
 use heronfs_peer::PeerConfig;
 use serde::{Deserialize, Deserializer, de};
 
@@ -25,6 +26,11 @@ pub struct PeerSettings {
     /// Address that other machines connect to [default: this machine's own]
     #[arg(long, env = "HERONFS_ADVERTISE", value_name = "HOST:PORT")]
     advertise: Option<HostPort>,
+    /// This machine stays on during nights, weekends and holidays, so it holds more copies and indexes
+    #[arg(long, env = "HERONFS_ALWAYS_ON", value_name = "BOOL", require_equals = true)]
+    #[arg(num_args = 0..=1, default_missing_value = "true", value_parser = BoolishValueParser::new())]
+    #[serde(alias = "always_on")]
+    always_on: Option<bool>,
     /// Most disk space for chunks [default: half of the file system]
     #[arg(long, env = "HERONFS_CAPACITY", value_name = "SIZE")]
     capacity: Option<Size>,
@@ -95,6 +101,7 @@ fn build_config(arguments: PeerSettings, context: &Context) -> Result<PeerConfig
         advertised_address: arguments.advertise.or(file.advertise).map(|address| address.0),
         seeds: context.list_seeds(),
         zone: context.settings.zone.clone().unwrap_or_default().0,
+        is_always_on: arguments.always_on.or(file.always_on).unwrap_or(false),
         capacity_bytes: select_size(arguments.capacity, file.capacity),
         reserve_bytes: select_size(arguments.reserve, file.reserve),
         cache_size: context.settings.cache_size.map(|size| size.0),

@@ -54,7 +54,9 @@ fn describe_peer(peer: &PeerSummary) -> Value {
     json!({
         "peer_id": peer.contact.peer_id.to_string(),
         "address": peer.contact.address,
+        "host_name": peer.host_name,
         "zone": peer.zone,
+        "availability_tier": peer.get_availability_tier().get_name(),
         "used_bytes": peer.used_bytes,
         "capacity_bytes": peer.capacity_bytes,
         "is_stable": peer.is_stable,
