@@ -226,13 +226,18 @@ impl Candidates {
     }
 
     /// Like [`Self::select_best`], but prefers a peer with a copy if that costs no host or zone.
+    /// Peers whose invitations have expired come last, the earliest first, so that each gets a turn.
     pub(super) fn select_invitee(
         &self,
         context: &Context,
         member_ids: &[PeerId],
         is_eligible: impl Fn(PeerId) -> bool,
     ) -> Option<&Arc<PeerInfo>> {
-        let best = self.select_best(context, member_ids, &is_eligible)?;
+        let peer_ids = self.swarm.iter().filter(|it| can_become_voter(it)).map(|it| it.peer_id());
+        let first_expiry =
+            peer_ids.filter(|id| is_eligible(*id)).map(|id| self.expiry_times.get(&id)).min()?;
+        let is_eligible = |id| is_eligible(id) && self.expiry_times.get(&id) == first_expiry;
+        let best = self.select_best(context, member_ids, is_eligible)?;
         let has_copy = |id| self.copy_search.as_ref().is_some_and(|(_, ids)| ids.contains(&id));
         let holder = self.select_best(context, member_ids, |id| is_eligible(id) && has_copy(id));
         let get_cost = |peer: &PeerInfo| {

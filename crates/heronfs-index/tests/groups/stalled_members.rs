@@ -191,3 +191,21 @@ fn import_that_lacks_records_is_repeated_without_discarding_the_database() {
     let configuration = cluster.get_report(voters[0]).unwrap().configuration;
     assert!(configuration.voters.contains_key(learners.keys().next().unwrap()));
 }
+
+#[test]
+fn last_candidate_becomes_a_voter_although_all_better_ones_ignore_invitations() {
+    for accepted_writes in [AcceptedWrites::All, AcceptedWrites::Removals] {
+        let mut cluster = Cluster::with_large_group(11, 19, 1);
+        let voters = cluster.list_voters();
+        let mut silent_peers = Vec::from_iter((0..19).filter(|peer| !voters.contains(peer)));
+        silent_peers.sort_by_key(|peer| {
+            cluster.get_key().distance_to(cluster.peers[*peer].contact.peer_id.ring_key())
+        });
+        let candidate = silent_peers.pop().unwrap();
+        cluster.peers[candidate].storage.set_accepted_writes(accepted_writes);
+        cluster.filter = Box::new(move |_, destination, _| !silent_peers.contains(&destination));
+        cluster.power_off(voters[8]);
+        let is_voter = |cluster: &mut Cluster| cluster.peers[candidate].hosting.is_some();
+        assert!(cluster.run_until(seconds(60), is_voter), "with space for {accepted_writes:?}");
+    }
+}
