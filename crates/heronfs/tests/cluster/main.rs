@@ -20,6 +20,7 @@ mod host_cache;
 mod host_resources;
 mod index_scale;
 mod index_voters;
+mod index_writes;
 mod limits;
 mod local_commands;
 mod namespace;

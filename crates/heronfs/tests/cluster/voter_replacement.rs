@@ -37,17 +37,17 @@ const SCENARIOS: [(&str, Scenario); 5] = [
     ("slow_link", Benchmark::measure_slow_link),
 ];
 
-fn build_path(file_index: u32) -> RemotePath {
+pub fn build_path(file_index: u32) -> RemotePath {
     format!("/data/{}/{}", file_index / 1000, file_index % 1000).parse().unwrap()
 }
 
-async fn create_files(client: &Client, file_indexes: Range<u32>) {
+pub async fn create_files(client: &Client, file_indexes: Range<u32>) {
     let starts = stream::iter(file_indexes.step_by(BATCH_LENGTH as usize));
     let create = |start| create_batch(client, start..start + BATCH_LENGTH, build_path);
     starts.for_each_concurrent(8, create).await;
 }
 
-fn connect_client(runtime: &Runtime, cluster: &LocalCluster) -> Client {
+pub fn connect_client(runtime: &Runtime, cluster: &LocalCluster) -> Client {
     let credential = Credential::load(cluster.admin_credential_path()).unwrap();
     let addresses = cluster.peers().iter().map(|peer| peer.address()).collect();
     runtime.block_on(async { Client::new(&credential, ClientConfig::new(addresses)).unwrap() })
@@ -104,7 +104,7 @@ fn voters_answer_while_a_read_from_their_disks_does_not_end() {
     assert!(members.iter().all(|member| member["state"] != "missing"), "{members:?}");
 }
 
-fn run_program(program: &str, arguments: &str) {
+pub fn run_program(program: &str, arguments: &str) {
     let status = Command::new(program).args(arguments.split(' ')).status().unwrap();
     assert!(status.success(), "{program} {arguments}: {status}");
 }
