@@ -40,13 +40,25 @@ A grant moves an inode to the current version. Its holder needs pages, and a des
 
 | rule | result |
 |---|---|
-| Serve no page beside any such descriptor | Never mixes versions. An idle SQLite connection or a paused `less` fails every transaction of another process. |
 | Exempt descriptors that have read SQLite's header (0.2.0) | A mapping showed a newer version than its descriptor had read. |
-| **Serve none beside one that is mapped, or has loaded a page without a `read`** | Chosen. The pages are dropped at the release, and lookups then return a new inode. `/proc/PID/maps` needs no right to trace; if it is unreadable, the descriptor counts as mapped. |
+| Serve none beside one that is mapped, or has loaded a page without a `read` | Built, and wrong. The other descriptor could start a mapping or `sendfile` under the holder's lock. A `sendfile` loop over cached pages returned both versions. In 8 minutes of `audit locks`, 38 of 290 jobs got `ESTALE`. |
+| Drop each page just after the holder's `read` (not built) | Shortens the race to microseconds, and does nothing for a holder with a mapping. |
+| Direct reads for the holder (not built) | The choice is made at the `open`, before the lock, and brings back both losses above. |
+| A kernel inode for each descriptor (not built) | Shared mappings of two processes would no longer see each other's stores, which breaks SQLite's WAL index, LMDB and `numpy.memmap` silently. |
+| **Serve no page beside any such descriptor, except an unused SQLite connection** | Chosen. It is the only rule that never mixes versions. |
 
-What remains: while the holder has the pages, the other descriptor can start to map them, or pass them to `sendfile`. Neither sends a request. In 0.2.0 that
-needed a holder with a mapping. And a holder now gets `ESTALE` beside an outdated mapping, where its direct reads worked. `audit locks` keeps such readers open on purpose:
-in 8 minutes on 6 peers it found no violation, but 38 jobs of its `lockf` counter got `ESTALE` beside 252 that succeeded, also outside the faults.
+**Linux permits no rule under which both descriptors work.** From `fs/fuse/file.c` and `mm/filemap.c`:
+
+1. An open file keeps its inode and its `FOPEN_*` flags. Any two readable descriptors of one version may later map it, so they must get the same inode, and so the same pages.
+2. `fuse_cache_read_iter` calls `fuse_update_attributes`, and then `generic_file_read_iter`. The holder's `read` therefore needs the page in that cache, and up to date.
+3. `fuse_file_mmap` sends no request, and its faults are `filemap_fault` and `filemap_map_pages`. `fuse_splice_read` is `filemap_splice_read`, which gets its pages from
+   `filemap_get_pages`, as `read` does. It takes no lock that `read` does not take, so no state of a page or an inode admits one and stops the other.
+
+So whenever the holder can read a page, the other descriptor can send it. For the same reason, a descriptor that has sent no request may have sent any page that was cached since its `open`.
+The holder fails, because a paused `less` and a `sendfile` loop look the same. A holder that opens the file again gets a new inode, and works.
+
+SQLite cannot open its database again, and reads the header at the `open`, without a lock. A descriptor counts as a connection if it has `O_NOFOLLOW`, its file is locked at
+SQLite's bytes, and it is not mapped. The case that refuted the rule of 0.2.0 has no such flag.
 
 ### What replaced the tracing
 

@@ -21,6 +21,12 @@ def connect_database(directory) -> closing:
     return closing(sqlite3.connect(directory / "db", timeout=0, isolation_level=None))
 
 
+def open_locking_reader(process, path) -> None:
+    descriptor = process.open_file(path, os.O_RDONLY)
+    for mode in "SH", "UN":
+        assert process.run_call("wait_for_lock", descriptor, "flock", mode) is None
+
+
 def open_two_inodes(directory, name, first, second) -> dict:
     """Return each process's descriptor. `first` opens `name` before another client stores `bb`."""
     directory.write_remote(name, b"aa")
@@ -37,7 +43,7 @@ def test_sqlite_connections_of_one_process_exclude_each_other(
         first.execute("create table sample (value)")
         if has_reader:
             # The second connection then gets another inode.
-            other.open_file(directory / "db", os.O_RDONLY)
+            open_locking_reader(other, directory / "db")
         statement = "insert into sample values (0)"
         assert other.run_call("run_sql", str(second_directory / "db"), statement) == []
         with connect_database(directory) as second:
@@ -61,7 +67,7 @@ def test_sqlite_connections_in_wal_mode_exclude_each_other(directory, second_dir
         creator.executescript("pragma journal_mode = wal; create table sample (value)")
     with connect_database(directory) as first, LockProcess() as reader:
         if has_reader:
-            reader.open_file(directory / "db", os.O_RDONLY)
+            open_locking_reader(reader, directory / "db")
         with connect_database(second_directory) as remote:
             remote.executescript("pragma busy_timeout = 9000; insert into sample values (0)")
         with connect_database(directory) as second:

@@ -224,10 +224,8 @@ def test_reader_without_a_lock_does_not_follow_a_grant(paths, method):
         assert reader.read_byte() == "a"
         replace_under_lock(paths[1], b"bb")
         fcntl.flock(file, fcntl.LOCK_SH)
-        # Only `pread` would not get the holder's pages.
-        assert run_local_call("pread", file.fileno(), 9, 0) == (
-            b"bb" if method == "pread" else "ESTALE"
-        )
+        # The reader could map the holder's pages without a request.
+        assert run_local_call("pread", file.fileno(), 9, 0) == "ESTALE"
         with ByteReader(paths[0], method) as new_reader:
             assert new_reader.read_byte() == "b"
         assert reader.read_byte(1) == reader.stale_result
@@ -236,15 +234,22 @@ def test_reader_without_a_lock_does_not_follow_a_grant(paths, method):
         assert file.read() == b"bb"
 
 
+@pytest.mark.parametrize("method", ["sendfile", "splice", "mmap"])
+def test_reader_of_only_cached_pages_does_not_get_those_of_a_holder(paths, method):
+    paths[0].write_bytes(b"aa")
+    with open(paths[0], "r+b") as file:
+        assert os.pread(file.fileno(), 9, 0) == b"aa"
+        with ByteReader(paths[0], method) as reader:
+            assert reader.read_byte() == "a"
+            replace_under_lock(paths[1], b"bb")
+            fcntl.flock(file, fcntl.LOCK_SH)
+            assert run_local_call("pread", file.fileno(), 9, 0) in (b"bb", "ESTALE")
+            assert reader.read_byte(1) == reader.stale_result
+            assert paths[0].read_bytes() == b"bb"
+
+
 @pytest.mark.parametrize(
-    "mapping_time",
-    [
-        "before the grant",
-        pytest.param(
-            "under the lock", marks=pytest.mark.xfail(strict=True, reason="`mmap` sends no request")
-        ),
-        "after the release",
-    ],
+    "mapping_time", ["before the grant", "under the lock", "after the release"]
 )
 def test_mapping_of_a_reader_without_a_lock_does_not_follow_a_grant(paths, processes, mapping_time):
     reader = processes[0]

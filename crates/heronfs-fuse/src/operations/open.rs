@@ -218,6 +218,7 @@ impl FileSystem {
             ..Handle::default()
         };
         state.handles.insert(handle_id, handle);
+        self.record_possible_connection(handle_id, flags);
         state.has_had_reader |= is_readable;
         if is_readable && state.pages.served_bytes > 0 {
             let expiry = state.validated_at + LEASE_DURATION;

@@ -141,6 +141,7 @@ impl FileSystem {
         let inode = self.get_inode(inode_number)?;
         let observed_version = self.take_observed_version(&inode, lock.handle_id, lock.process_id);
         inode.lock_state().get_handle(lock.handle_id)?.record_lock_use(LockUse::Requested);
+        self.confirm_connections(&inode, &lock);
         self.create_node(&inode).await?;
         let target = get_lock_target(&inode, &inode.lock_state());
         let reference = self.register_file(&mut self.locks.lock(), target);

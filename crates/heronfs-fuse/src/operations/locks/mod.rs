@@ -38,6 +38,8 @@ pub(super) struct MountLocks {
     fences: HashMap<LockTarget, fence::Fence>,
     write_outages: outage::WriteOutages,
     unlocked_reads: observed_versions::UnlockedReads,
+    /// The handles that were opened as SQLite opens a database, and whether SQLite has locked their file.
+    possible_connections: HashMap<u64, bool>,
 }
 
 #[derive(Default)]

@@ -1,7 +1,8 @@
 //! The descriptors that have seen an older version than a grant has given their inode, and take no lock.
 //!
 //! They share the page cache with the holder. `read` asks the daemon first, and fails. A mapping, `sendfile`
-//! and `splice` do not, so the inode serves no page while one of those descriptors may use them.
+//! and `splice` do not, and any readable descriptor can start one at any time. So the inode serves no page
+//! while one of those descriptors exists. Only an unused SQLite connection is exempt.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -32,12 +33,14 @@ impl InodeState {
 }
 
 impl FileSystem {
-    /// Follows the move of `inode` by a grant. Finds the outdated readers whose process has no mapping of
-    /// it. All count as mapped while a `read` may have copied old pages, and would continue with new ones.
+    /// Follows the move of `inode` by a grant. Finds the outdated SQLite connections whose process has no
+    /// mapping of it. All count as mapped while a `read` may have copied old pages, and would continue with new ones.
     pub(super) async fn find_unmapped_readers(&self, inode: &Inode) {
         let (readers, reading_threads) = {
             let state = inode.lock_state();
-            let readers = state.handles.iter().filter(|(_, handle)| is_outdated_reader(handle));
+            let readers = state.handles.iter().filter(|&(&handle_id, handle)| {
+                is_outdated_reader(handle) && self.is_connection(handle_id)
+            });
             let has_new_reader = readers.clone().any(|(_, handle)| !handle.is_unmapped);
             let threads = has_new_reader.then(|| state.kernel_cache.reading_threads.clone());
             let readers = readers.map(|(&handle_id, handle)| (handle_id, handle.process_id));

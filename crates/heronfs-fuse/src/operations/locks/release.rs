@@ -80,6 +80,7 @@ impl FileSystem {
         inode: &Inode,
         handle_id: u64,
     ) {
+        self.locks.lock().possible_connections.remove(&handle_id);
         let is_selected = |lock: &Lock| lock.handle_id == handle_id;
         let Some(reference) = self.remove_locks(inode, WHOLE_FILE, is_selected) else { return };
         self.record_release_at_close(inode, &reference.target, handle_id);

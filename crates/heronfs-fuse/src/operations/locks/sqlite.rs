@@ -3,7 +3,10 @@
 //! They write the database under the locks of its `-shm` file, so no grant joins two inodes, and each
 //! would miss the checkpoints through the other.
 
+use std::ops::Range;
 use std::sync::Arc;
+
+use rustix::fs::OFlags;
 
 use super::{FileSystem, get_lock_target};
 use crate::inode::Inode;
@@ -12,6 +15,8 @@ use crate::lock_table::{Lock, WHOLE_FILE};
 
 /// The end of the range that a connection in WAL mode keeps locked until it is closed.
 const SHARED_RANGE_END: u64 = 0x4000_0200;
+/// Each transaction locks this byte first.
+const PENDING_BYTE: Range<u64> = 0x4000_0000..0x4000_0001;
 const WAL_INDEX_SUFFIX: &str = "-shm";
 
 fn is_connection_lock(lock: &Lock) -> bool {
@@ -19,6 +24,30 @@ fn is_connection_lock(lock: &Lock) -> bool {
 }
 
 impl FileSystem {
+    /// Follows the `open` of `handle_id`. Since version 3.31, SQLite passes `O_NOFOLLOW`.
+    pub(in crate::operations) fn record_possible_connection(&self, handle_id: u64, flags: OFlags) {
+        if flags.contains(OFlags::NOFOLLOW) {
+            self.locks.lock().possible_connections.insert(handle_id, false);
+        }
+    }
+
+    /// Precedes the grant of `lock` through `inode`, which shows whether that is a database.
+    pub(super) fn confirm_connections(&self, inode: &Inode, lock: &Lock) {
+        if is_connection_lock(lock) || (lock.holder.is_record() && lock.range == PENDING_BYTE) {
+            let state = inode.lock_state();
+            let connections = &mut self.locks.lock().possible_connections;
+            for &handle_id in state.handles.keys() {
+                connections.entry(handle_id).and_modify(|is_confirmed| *is_confirmed = true);
+            }
+        }
+    }
+
+    /// Returns whether `handle_id` is a connection, which has read the header at its `open`, and takes a
+    /// lock before any other access.
+    pub(super) fn is_connection(&self, handle_id: u64) -> bool {
+        self.locks.lock().possible_connections.get(&handle_id) == Some(&true)
+    }
+
     /// Returns whether `lock`, requested through `inode`, would let connections in WAL mode use two
     /// inodes of their database.
     pub(super) fn would_split_database(&self, inode: &Arc<Inode>, lock: &Lock) -> bool {
