@@ -26,6 +26,7 @@ from test_mount_pinned_pages import start_read
 from test_mount_replaced_files import send_bytes
 
 PAGE_BYTES = mmap.PAGESIZE
+LEASE_SECONDS = 9
 
 
 def test_daemon_uses_no_interface_that_needs_the_right_to_trace():
@@ -141,18 +142,20 @@ def test_thread_reads_no_zeros_while_another_truncates_through_the_same_descript
     assert [len(content) for content in contents if 0 in content] == []
 
 
-def test_full_spool_does_not_split_an_append(cluster, directory, prefix, tmp_path):
-    record_bytes = 300_000
+@pytest.mark.parametrize("mode", ["a+b", "ab"])
+@pytest.mark.parametrize("record_bytes", [300_000, 3_000_000])
+def test_full_spool_does_not_split_an_append(
+    cluster, directory, prefix, tmp_path, mode, record_bytes
+):
     directory.write_remote("log", b"")
     with (
         cluster.start_mount(tmp_path / "mount", "--spool-limit", "2MiB", "--cache-dir", tmp_path),
-        open(tmp_path / "mount/data" / prefix / "log", "a+b", buffering=0) as file,
+        open(tmp_path / "mount/data" / prefix / "log", mode, buffering=0) as file,
     ):
         for _ in range(8):
             assert file.write(b"a" * record_bytes) == record_bytes
-        length = len(directory.read_remote("log"))
-    assert length > 0
-    assert length % record_bytes == 0
+            assert len(directory.read_remote("log")) % record_bytes == 0
+        wait_until(lambda: directory.read_remote("log"), "a commit that frees the spool")
 
 
 @pytest.mark.xfail(
@@ -210,11 +213,18 @@ def test_unfinished_read_does_not_continue_in_the_pages_of_a_holder(
         assert set((first_page + mapping[:])[:byte_count]) == {ord("a")}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a request does not say whether its call continues"
+@pytest.mark.parametrize("trigger", ["stat", "close", "lock"])
+@pytest.mark.parametrize(
+    ("flags", "first_buffers"),
+    [
+        (os.O_RDWR, [b"a" * (PAGE_BYTES - 1)]),
+        (os.O_WRONLY | os.O_DSYNC, [b"a" * (PAGE_BYTES - 1)]),
+        (os.O_WRONLY, [b"a"] * 256),
+    ],
+    ids=["readable", "synchronous", "direct"],
 )
 def test_append_whose_buffer_is_not_resident_is_not_split(
-    cluster, directory, second_directory, prefix, tmp_path
+    cluster, directory, second_directory, prefix, tmp_path, flags, first_buffers, trigger
 ):
     directory.write_remote("log", b"c")
     directory.write_remote("source", b"a" * PAGE_BYTES)
@@ -222,14 +232,65 @@ def test_append_whose_buffer_is_not_resident_is_not_split(
         cluster.start_mount(tmp_path) as daemon,
         open(tmp_path / "data" / prefix / "source", "rb") as source,
         mmap.mmap(source.fileno(), 0, prot=mmap.PROT_READ) as mapping,
-        open(directory / "log", "a+b", buffering=0) as log,
+        open(os.open(directory / "log", flags | os.O_APPEND), "wb", buffering=0) as log,
+        open(directory / "log", "rb") as reader,
+        ThreadPoolExecutor(2) as pool,
+    ):
+        start_commit = {
+            "stat": (directory / "log").stat,
+            "close": lambda: os.close(os.dup(log.fileno())),
+            "lock": lambda: fcntl.flock(reader, fcntl.LOCK_SH),
+        }[trigger]
+        with pause_processes([daemon.pid]):
+            write = pool.submit(os.writev, log.fileno(), [*first_buffers, mapping])
+            wait_until(lambda: count_waiting_threads(os.getpid(), "folio_wait"), "the page fault")
+            append_bytes(second_directory / "log", b"b")
+            commit = pool.submit(start_commit)
+            time.sleep(0.3)
+            append_bytes(second_directory / "log", b"b")
+        byte_count = write.result()
+        commit.result()
+    assert byte_count == sum(map(len, first_buffers)) + PAGE_BYTES
+    assert directory.read_remote("log") == b"cbb" + b"a" * byte_count
+
+
+def test_append_from_a_mapping_of_its_own_file_needs_no_commit(
+    cluster, directory, second_directory, prefix, tmp_path
+):
+    old_bytes = b"c" * 64 * PAGE_BYTES
+    directory.write_remote("log", old_bytes)
+    directory.write_remote("source", b"a" * PAGE_BYTES)
+    with (
+        cluster.start_mount(tmp_path) as daemon,
+        open(tmp_path / "data" / prefix / "source", "rb") as source,
+        mmap.mmap(source.fileno(), 0, prot=mmap.PROT_READ) as mapping,
+        open(directory / "log", "rb") as reader,
+        mmap.mmap(reader.fileno(), PAGE_BYTES, prot=mmap.PROT_READ) as own_mapping,
+        open(directory / "log", "ab", buffering=0) as log,
         ThreadPoolExecutor(1) as pool,
     ):
         with pause_processes([daemon.pid]):
-            write = pool.submit(os.writev, log.fileno(), [b"a" * (PAGE_BYTES - 1), mapping])
+            write = pool.submit(os.writev, log.fileno(), [*[b"a"] * 256, mapping, own_mapping])
             wait_until(lambda: count_waiting_threads(os.getpid(), "folio_wait"), "the page fault")
             append_bytes(second_directory / "log", b"b")
-            (directory / "log").stat()
-            append_bytes(second_directory / "log", b"b")
-        write.result()
-    assert b"a" * (2 * PAGE_BYTES - 1) in directory.read_remote("log")
+            # The page of `own_mapping` is then read after the lease of the known version.
+            time.sleep(LEASE_SECONDS)
+        assert write.result(timeout=10) == 256 + 2 * PAGE_BYTES
+    record = b"a" * (256 + PAGE_BYTES) + b"c" * PAGE_BYTES
+    assert directory.read_remote("log") == old_bytes + b"b" + record
+
+
+@pytest.mark.parametrize("call", ["fsync", "fchmod", "rename", "unlink", "ftruncate"])
+def test_call_that_locks_the_inode_does_not_wait_for_the_append_of_another_thread(directory, call):
+    directory.write_remote("log", b"c")
+    with open(directory / "log", "a+b", buffering=0) as log, ThreadPoolExecutor(1) as pool:
+        log.write(b"a")
+        run_call = {
+            "fsync": lambda: os.fsync(log.fileno()),
+            "fchmod": lambda: os.fchmod(log.fileno(), 0o600),
+            "rename": lambda: (directory / "log").rename(directory / "rotated"),
+            "unlink": (directory / "log").unlink,
+            "ftruncate": lambda: log.truncate(2),
+        }[call]
+        pool.submit(run_call).result(timeout=10)
+        assert os.pread(log.fileno(), 9, 0) == b"ca"

@@ -102,6 +102,7 @@ impl Filesystem for Dispatcher {
         reply: ReplyAttr,
     ) {
         let (handle_id, caller) = (handle.map(|handle| handle.0), Credentials::from(request));
+        self.file_system.finish_append_call(inode.0);
         self.dispatch_change(request, reply, [ChangeTarget::Inode(inode.0)], async move |fs| {
             if let Some(result) = fs.serve_kernel_inode_lock(handle_id).await {
                 return result;
@@ -178,6 +179,7 @@ impl Filesystem for Dispatcher {
 
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let (name, mode) = (convert_name(request, parent, name), RemoveMode::File);
+        self.file_system.finish_append_call_at(&name);
         self.dispatch_change(request, reply, [name.build_target()], async move |fs| {
             fs.require_removal_access(&name).await?;
             fs.wait_for_earlier_data(name.parent, name.thread_id).await?;
@@ -207,6 +209,8 @@ impl Filesystem for Dispatcher {
     ) {
         let source = convert_name(request, parent, name);
         let destination = convert_name(request, new_parent, new_name);
+        self.file_system.finish_append_call_at(&source);
+        self.file_system.finish_append_call_at(&destination);
         let targets = [source.build_target(), destination.build_target()];
         self.dispatch_change(request, reply, targets, async move |fs| {
             fs.require_rename_access(&source, &destination).await?;
@@ -311,6 +315,7 @@ impl Filesystem for Dispatcher {
             return reply.error(Errno::EOPNOTSUPP);
         }
         let (file, end) = (convert_handle(inode, handle), offset.saturating_add(length));
+        self.file_system.finish_append_call(inode.0);
         self.dispatch_change(request, reply, [ChangeTarget::Inode(inode.0)], async move |fs| {
             fs.extend_file(file, end).await
         });
@@ -329,6 +334,7 @@ impl Filesystem for Dispatcher {
         _: CopyFileRangeFlags,
         reply: ReplyCopyFileRange,
     ) {
+        self.file_system.finish_append_call(inode.0);
         if offset != destination_offset {
             return reply.error(Errno::EOPNOTSUPP);
         }
@@ -348,7 +354,7 @@ impl Filesystem for Dispatcher {
     ) {
         let file = convert_handle(inode, handle);
         let thread_id = request.pid();
-        self.file_system.finish_partial_append(inode.0, thread_id);
+        self.file_system.finish_append_call_if(inode.0, |caller| caller.is_thread(thread_id));
         self.dispatch_release(request, reply, async move |fs| {
             fs.flush_file(file, thread_id, lock_owner).await
         });
@@ -363,7 +369,7 @@ impl Filesystem for Dispatcher {
         reply: ReplyEmpty,
     ) {
         let file = convert_handle(inode, handle);
-        self.file_system.finish_partial_append(inode.0, request.pid());
+        self.file_system.finish_append_call(inode.0);
         self.dispatch_change(request, reply, [], async move |fs| fs.sync_file(file).await);
     }
 
@@ -378,6 +384,7 @@ impl Filesystem for Dispatcher {
         reply: ReplyEmpty,
     ) {
         let file = convert_handle(inode, handle);
+        self.file_system.finish_append_call_if(inode.0, |caller| caller.handle_id == handle.0);
         self.dispatch_change(request, reply, [], async move |fs| {
             if fs.release_writeback(file.handle_id) { Ok(()) } else { fs.release_file(file).await }
         });

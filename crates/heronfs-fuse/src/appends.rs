@@ -1,49 +1,72 @@
 //! What the request of an `O_APPEND` write omits: whether its system call continues, and `RWF_NOAPPEND`.
 
 use std::collections::VecDeque;
-use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use crate::kernel_cache::PAGE_BYTES;
-use crate::thread_progress::ThreadProgress;
+use tokio_util::sync::CancellationToken;
 
-/// The next request of a system call arrives within this time, unless its thread lacks a processor.
-const MIN_CONTINUATION_DELAY: Duration = Duration::from_millis(100);
-const MAX_CONTINUATION_DELAY: Duration = Duration::from_secs(10);
 const MAX_LENGTH_COUNT: usize = 64;
 /// The kernel has finished an `O_TRUNC` after this time.
 const MAX_TRUNCATION_DELAY: Duration = Duration::from_secs(30);
 
-/// Returns whether the append of `range` only completes a page.
-pub(crate) fn may_be_first_part(range: &Range<u64>) -> bool {
-    range.end == range.start.next_multiple_of(PAGE_BYTES)
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct AppendCaller {
+    /// 0 outside the daemon's PID namespace.
+    pub thread_id: u32,
+    pub handle_id: u64,
 }
 
-/// An append through the page cache that may be the first part of its system call. The kernel ends a
-/// request with a page that is only partly written. A commit in between would split the record.
-#[derive(Clone, Copy)]
-pub(crate) struct PartialAppend {
-    pub writer: ThreadProgress,
-    /// `None` while its request has the content locked.
-    answered_at: Option<Instant>,
+impl AppendCaller {
+    pub(crate) fn is_thread(self, thread_id: u32) -> bool {
+        self.thread_id == thread_id && thread_id != 0
+    }
 }
 
-impl PartialAppend {
-    /// Returns `None` unless `range`, which `thread_id` has appended, only completes a page.
-    pub(crate) fn new(range: &Range<u64>, thread_id: u32) -> Option<Self> {
-        may_be_first_part(range)
-            .then(|| Self { writer: ThreadProgress::new(thread_id), answered_at: None })
+/// The last system call that has appended to a file, until a request proves its end.
+#[derive(Default)]
+pub(crate) struct AppendCall {
+    caller: Option<AppendCaller>,
+    /// Canceled at the end. It is present once the draft has bytes of the call.
+    end_signal: Option<CancellationToken>,
+    /// A task waits for the end, and then commits.
+    pub is_commit_scheduled: bool,
+}
+
+impl AppendCall {
+    /// Follows the arrival of a write. `caller` is `None` unless it is an append.
+    pub(crate) fn record_request(&mut self, caller: Option<AppendCaller>) {
+        self.finish_if(|previous| Some(previous) != caller);
+        self.caller = caller;
     }
 
-    pub(crate) fn restart_delay(&mut self) {
-        self.answered_at = Some(Instant::now());
+    /// Follows the change of the draft. The call has ended already if `caller` was killed.
+    pub(crate) fn record_bytes(&mut self, caller: AppendCaller) {
+        if self.caller == Some(caller) {
+            self.end_signal.get_or_insert_default();
+        }
     }
 
-    pub(crate) fn may_continue(self) -> bool {
-        self.answered_at.map(|time| time.elapsed()).is_none_or(|delay| {
-            delay < MIN_CONTINUATION_DELAY
-                || (delay < MAX_CONTINUATION_DELAY && self.writer.is_waiting_for_processor())
-        })
+    pub(crate) fn is_unfinished(&self) -> bool {
+        self.end_signal.is_some()
+    }
+
+    pub(crate) fn get_end_signal(&self) -> Option<CancellationToken> {
+        self.end_signal.clone()
+    }
+
+    /// Lets a commit take the bytes that the draft has so far.
+    pub(crate) fn allow_split(&mut self) {
+        self.end_signal.take().inspect(CancellationToken::cancel);
+    }
+
+    pub(crate) fn finish(&mut self) {
+        self.finish_if(|_| true);
+    }
+
+    pub(crate) fn finish_if(&mut self, has_ended: impl FnOnce(AppendCaller) -> bool) {
+        if self.caller.take_if(|caller| has_ended(*caller)).is_some() {
+            self.allow_split();
+        }
     }
 }
 

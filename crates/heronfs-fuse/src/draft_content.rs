@@ -250,12 +250,28 @@ impl DraftContent {
 
     /// Returns `range`, which is within the draft's length.
     pub(crate) async fn read_range(&self, range: Range<u64>) -> Result<Bytes> {
+        self.read_range_with(range, None).await
+    }
+
+    /// Takes the bytes of the base from `current` if that extends it, because the base may be discarded.
+    pub(crate) async fn read_range_with(
+        &self,
+        range: Range<u64>,
+        current: Option<&File>,
+    ) -> Result<Bytes> {
+        let successor = current.filter(|file| {
+            file.entry().version > self.base.entry.version && file.entry().extends(&self.base.entry)
+        });
         let mut buffer = vec![0; (range.end - range.start) as usize];
         for gap in self.spool.read_at(range.start, &mut buffer).map_err(describe_read_error)? {
             let end = gap.end.min(self.base.length);
             if gap.start < end {
                 let indexes = (gap.start - range.start) as usize..(end - range.start) as usize;
-                read_retained(self.open_base().await?, gap.start, &mut buffer[indexes]).await?;
+                let file = match successor {
+                    Some(file) => file,
+                    None => self.open_base().await?,
+                };
+                read_retained(file, gap.start, &mut buffer[indexes]).await?;
             }
         }
         Ok(buffer.into())
@@ -279,6 +295,10 @@ impl DraftContent {
         self.spool.write_at(offset, data)?;
         self.shared.ranges.lock().insert(range);
         Ok(())
+    }
+
+    pub(crate) fn set_may_exceed_limit(&mut self, may_exceed_limit: bool) {
+        self.spool.may_exceed_limit = may_exceed_limit;
     }
 
     /// Follows [`Self::write_at`], and uploads `data` if it continues the streamed prefix. An outage

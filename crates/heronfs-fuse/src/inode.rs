@@ -11,7 +11,7 @@ use heronfs_proto::BootTime;
 use heronfs_proto::index::{OpenFileId, UnixTime};
 use parking_lot::{Mutex, MutexGuard};
 
-use crate::appends::PartialAppend;
+use crate::appends::AppendCall;
 use crate::draft::{Draft, DraftKind, Writers};
 use crate::draft_content::DraftContent;
 use crate::errno::Result;
@@ -20,8 +20,6 @@ use crate::kernel_cache::KernelCache;
 use crate::local_time::{LocalTime, RemoteCommit};
 use crate::lock_table::Lock;
 use crate::operations::ObservedVersion;
-
-const APPEND_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 pub(crate) struct Inode {
     pub number: u64,
@@ -78,6 +76,7 @@ pub(crate) struct InodeState {
     pub has_writer_seen_times: bool,
     pub handles: BTreeMap<u64, Handle>,
     pub writers: Writers,
+    pub append_call: AppendCall,
     /// It has been opened for reading.
     pub has_had_reader: bool,
     pub pages: PageLease,
@@ -197,6 +196,7 @@ impl Inode {
             unobserved_offset: None,
             handles: BTreeMap::new(),
             writers: Writers::default(),
+            append_call: AppendCall::default(),
             has_had_reader: false,
             pages: PageLease::default(),
             kernel_cache: KernelCache::default(),
@@ -210,22 +210,8 @@ impl Inode {
         self.state.lock()
     }
 
-    /// Locks the content between two system calls that append.
+    /// A caller that may commit the draft uses `FileSystem::lock_content_for_commit`.
     pub(crate) async fn lock_content(self: &Arc<Self>) -> LockedInode<'_> {
-        loop {
-            let locked = self.lock_content_during_write().await;
-            let partial_append = self.lock_state().kernel_cache.partial_append;
-            if !partial_append.is_some_and(PartialAppend::may_continue) {
-                self.lock_state().kernel_cache.partial_append = None;
-                return locked;
-            }
-            drop(locked);
-            tokio::time::sleep(APPEND_POLL_INTERVAL).await;
-        }
-    }
-
-    /// Like [`Self::lock_content`], for a request that a write can be waiting for.
-    pub(crate) async fn lock_content_during_write(self: &Arc<Self>) -> LockedInode<'_> {
         LockedInode { inode: self, content: self.content.lock().await }
     }
 

@@ -10,7 +10,7 @@ use heronfs_proto::BootTime;
 use rangemap::{RangeMap, RangeSet};
 use tokio_util::sync::CancellationToken;
 
-use crate::appends::{FormerLengths, PartialAppend};
+use crate::appends::FormerLengths;
 use crate::draft::DraftKind;
 use crate::errno::Result;
 use crate::inode::InodeState;
@@ -34,7 +34,6 @@ pub(crate) struct KernelCache {
     recent_reads: RangeMap<u64, u32>,
     /// What the present write through the page cache adds to the last page, if a mapping can modify that.
     pub extended_bytes: Option<Range<u64>>,
-    pub partial_append: Option<PartialAppend>,
     pub former_lengths: FormerLengths,
     /// The bytes that the running update adds to the kernel's length. Until then the writeback of a
     /// page zeroes them, so a read of that page waits, and they stay stale.

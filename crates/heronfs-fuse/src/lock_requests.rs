@@ -49,6 +49,7 @@ impl Dispatcher {
         reply: ReplyEmpty,
     ) {
         let (inode_number, lock) = (arguments.file.inode_number, arguments.build_lock());
+        self.file_system.finish_append_call_if(inode_number, |it| it.is_thread(request.pid()));
         if arguments.lock_type == LockType::Unlock {
             return self.dispatch_release(request, reply, async move |fs| {
                 fs.unlock_range(inode_number, lock.holder, lock.range).await

@@ -45,6 +45,8 @@ pub(crate) struct Spool {
     charged_bytes: u64,
     /// The space that is allocated for the commit record.
     reserved_bytes: usize,
+    /// Only the disk limits its size.
+    pub may_exceed_limit: bool,
 }
 
 impl Spool {
@@ -65,6 +67,7 @@ impl Spool {
             stored_bytes,
             charged_bytes,
             reserved_bytes,
+            may_exceed_limit: false,
         }
     }
 
@@ -246,7 +249,10 @@ impl Spool {
     /// A decrease always succeeds.
     fn set_charge(&mut self, stored_bytes: u64, range_count: usize) -> io::Result<()> {
         let required_bytes = stored_bytes + range_count as u64 * RANGE_OVERHEAD_BYTES;
-        self.directory.exchange_charge(self.charged_bytes, required_bytes)?;
+        match required_bytes.checked_sub(self.charged_bytes).filter(|_| self.may_exceed_limit) {
+            Some(added_bytes) => self.directory.add_charge(added_bytes),
+            None => self.directory.exchange_charge(self.charged_bytes, required_bytes)?,
+        }
         self.charged_bytes = required_bytes;
         Ok(())
     }

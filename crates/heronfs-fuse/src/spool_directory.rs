@@ -296,7 +296,7 @@ impl SpoolDirectory {
         result.map(drop).map_err(|_| Errno::NOSPC.into())
     }
 
-    /// Charges `byte_count` bytes that are on the disk already, whatever the limit.
+    /// Charges `byte_count` bytes, whatever the limit.
     pub(crate) fn add_charge(&self, byte_count: u64) {
         self.charged_bytes.fetch_add(byte_count, Ordering::Relaxed);
     }

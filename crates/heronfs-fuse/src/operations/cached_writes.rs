@@ -14,7 +14,6 @@ use heronfs_proto::BootTime;
 
 use super::FileSystem;
 use super::page_cache::get_lease_expiry;
-use crate::appends::PartialAppend;
 use crate::errno::Result;
 use crate::inode::{Inode, InodeState};
 use crate::kernel_cache::{ALL_PAGES, PAGE_BYTES};
@@ -69,8 +68,6 @@ impl FileSystem {
                 state.record_wrong_pages(range);
             }
             state.unobserved_offset = None;
-            // A page read that this write awaits can itself be waiting for the content.
-            state.kernel_cache.partial_append.iter_mut().for_each(PartialAppend::restart_delay);
             let is_overtaken = state.record_write_end(if is_applied { range.end } else { 0 });
             // An outdated mapping would show the written pages beside the version that it has seen.
             let is_exposed =
@@ -96,9 +93,7 @@ impl FileSystem {
         // mapping would zero the new bytes of the old last page.
         let result =
             if needs_raise { Box::pin(self.confirm_kernel_length(inode)).await } else { Ok(()) };
-        let cache = &mut inode.lock_state().kernel_cache;
-        cache.partial_append.iter_mut().for_each(PartialAppend::restart_delay);
-        if cache.has_pending_update() {
+        if inode.lock_state().kernel_cache.has_pending_update() {
             let (file_system, inode) = (self.clone(), inode.clone());
             tokio::spawn(async move { file_system.send_kernel_update(&inode).await });
         }
@@ -129,13 +124,5 @@ impl FileSystem {
         };
         let later_pages = offset.saturating_add(PAGE_BYTES)..range.end;
         join3(drop_range(range.start..offset), drop_range(later_pages), drop_last_page).await.2
-    }
-
-    /// Follows a request of `thread_id` for `inode_number` that is no part of a write.
-    pub(crate) fn finish_partial_append(&self, inode_number: u64, thread_id: u32) {
-        if let Ok(inode) = self.get_inode(inode_number) {
-            let partial_append = &mut inode.lock_state().kernel_cache.partial_append;
-            partial_append.take_if(|it| it.writer.thread_id == thread_id && thread_id != 0);
-        }
     }
 }

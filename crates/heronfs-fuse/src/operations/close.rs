@@ -113,11 +113,11 @@ impl FileSystem {
         let inodes = self.lock_inodes().list_inodes_of_node(&inode);
         for other in inodes.iter().filter(|_| get_handle_error().is_ok()) {
             if Arc::ptr_eq(other, &inode) {
-                result = self.commit_draft(&mut other.lock_content().await).await;
+                result = self.commit_draft(&mut self.lock_content_for_commit(other).await).await;
             } else {
                 // The kernel has written back only the pages of `inode`. A failure is recorded.
                 self.write_back_pages(other).await;
-                let _ = self.commit_draft(&mut other.lock_content().await).await;
+                let _ = self.commit_draft(&mut self.lock_content_for_commit(other).await).await;
             }
         }
         self.wait_for_earlier_file(&inode).await;
@@ -217,7 +217,7 @@ impl FileSystem {
         if !is_due(&inode.lock_state()) {
             return Ok(());
         }
-        let mut locked = inode.lock_content().await;
+        let mut locked = self.lock_content_for_commit(inode).await;
         if !is_due(&locked.lock_state()) {
             return Ok(());
         }
@@ -242,6 +242,7 @@ impl FileSystem {
             let mut locked = inode.lock_content().await;
             let awaits_close = locked.lock_state().draft.as_ref().is_some_and(|it| it.awaits_close);
             if are_files_closed && !awaits_close {
+                locked.lock_state().append_call.finish();
                 let _ = self.commit_draft(&mut locked).await;
             } else if has_draft(&locked.lock_state()) {
                 let error = Error::Unavailable("the mount was stopped".to_owned());

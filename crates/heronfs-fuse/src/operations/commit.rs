@@ -106,6 +106,10 @@ impl FileSystem {
                 Error::Stale { path: self.lock_inodes().describe_path(inode.number), version };
             return Err(Box::pin(self.fail_draft(locked, error)).await);
         }
+        if locked.lock_state().has_unfinished_append() {
+            let error = Error::Unavailable("an append's system call has not ended".to_owned());
+            return Err(Box::pin(self.fail_draft(locked, error)).await);
+        }
         let record = content.get_record().clone();
         let started_commit = Box::pin(self.start_commit(inode, content)).await;
         let publication = Box::pin(async {

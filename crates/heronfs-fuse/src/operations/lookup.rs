@@ -288,7 +288,7 @@ impl FileSystem {
             };
             // The lock waits for a commit of this mount, which may have made that version.
             let follow_entry = async || {
-                let mut locked = inode.lock_content().await;
+                let mut locked = self.lock_content_to_follow(&inode, &entry).await;
                 self.follow_version(&mut locked, &entry, requested_at).await
             };
             if is_known || follow_entry().await {

@@ -1,5 +1,6 @@
 //! The file system operations, as async functions of inode numbers and handles.
 
+mod append_calls;
 mod attributes;
 mod cached_writes;
 mod close;
@@ -29,7 +30,7 @@ use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::SystemTime;
 
 use fuser::Errno;
@@ -60,6 +61,8 @@ use crate::watchdog::Watchdog;
 /// Locks are taken in this order: the index lock of a file, the content of a new file, that of
 /// another inode, the inode table, the state of one inode, `locks`.
 pub(crate) struct FileSystem {
+    /// For the tasks that an operation starts.
+    weak_self: Weak<Self>,
     client: Client,
     mount_point: PathBuf,
     spool_directory: Arc<SpoolDirectory>,
@@ -119,8 +122,9 @@ impl FileSystem {
         mount_point: PathBuf,
         spool_directory: Arc<SpoolDirectory>,
         watchdog: Watchdog,
-    ) -> Self {
-        Self {
+    ) -> Arc<Self> {
+        Arc::new_cyclic(|weak_self| Self {
+            weak_self: weak_self.clone(),
             queue: CommitQueue::new(client.clone(), spool_directory.clone()),
             queue_tasks: Default::default(),
             unawaited_commits: Default::default(),
@@ -152,7 +156,11 @@ impl FileSystem {
                 group_id: rustix::process::getgid().as_raw(),
             },
             mounted_at: SystemTime::now(),
-        }
+        })
+    }
+
+    fn clone_reference(&self) -> Arc<Self> {
+        self.weak_self.upgrade().expect("the caller has a reference")
     }
 
     fn lock_inodes(&self) -> MutexGuard<'_, InodeTable> {

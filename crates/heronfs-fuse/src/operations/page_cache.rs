@@ -97,7 +97,7 @@ impl FileSystem {
         if get_length(&inode.lock_state()).is_none() {
             return Ok(());
         }
-        let locked = inode.lock_content_during_write().await;
+        let locked = inode.lock_content().await;
         let Some(length) = get_length(&locked.lock_state()) else { return Ok(()) };
         let task = self.watchdog.run_task(Task::RaiseLength { inode_number: inode.number, length });
         tokio::time::timeout(self.client.timeout(), task).await.map_err(|_| Errno::EIO)?;

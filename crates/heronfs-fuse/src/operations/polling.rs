@@ -11,6 +11,7 @@ use heronfs_client::Name;
 use heronfs_proto::index::{MAX_PAGE_LENGTH, Query, Reply, VersionStatus};
 
 use super::FileSystem;
+use super::versions::AppendPolicy;
 use crate::inode::{Inode, InodeState};
 
 /// Two polls fit in the 10 s after which a change must be visible.
@@ -76,7 +77,7 @@ impl FileSystem {
             (state.entry.version, state.creation.is_some())
         };
         let result = match is_new {
-            true => self.refresh_creation(&inode).await,
+            true => self.refresh_creation(&inode, AppendPolicy::Wait).await,
             false => self.refresh_version(&inode, &inode.get_path()).await,
         };
         if result == Err(Errno::ESTALE) {

@@ -130,9 +130,8 @@ impl FileSystem {
                     tracing::warn!(path, %error, "cannot write the checkpoint of an open file");
                     if is_out_of_space(&error) {
                         tokio::spawn(async move {
-                            file_system
-                                .commit_draft_implicitly(&mut inode.lock_content().await)
-                                .await
+                            let mut locked = file_system.lock_content_for_commit(&inode).await;
+                            file_system.commit_draft_implicitly(&mut locked).await
                         });
                     }
                     translate_error(Error::from_io("cannot write a checkpoint", error))

@@ -13,6 +13,7 @@ use heronfs_client::{Error, File};
 use heronfs_proto::BootTime;
 
 use super::page_cache::get_lease_expiry;
+use super::versions::AppendPolicy;
 use super::{Descriptor, FileSystem};
 use crate::draft::DraftKind;
 use crate::errno::{Result, translate_error};
@@ -112,7 +113,7 @@ impl FileSystem {
         let (pieces, expiry) = loop {
             inode.lock_state().get_reading_handle(handle_id)?;
             self.wait_for_outdated_readers(&inode).await?;
-            let file = self.validate_version(&inode).await?;
+            let file = self.validate_version_with(&inode, AppendPolicy::Defer).await?;
             self.validate_lock_for_read(&inode).await?;
             let has_draft = inode.lock_state().draft.is_some();
             let pieces = match &file {
@@ -177,14 +178,14 @@ async fn read_version(
     }
 }
 
-/// `base` is the validated version, unless the draft needs none.
+/// `base` is the validated version or one that extends it, unless the draft needs none.
 async fn read_draft(
     inode: &Arc<Inode>,
     handle_id: u64,
     base: &Option<File>,
     range: &Range<u64>,
 ) -> Result<Option<Vec<Bytes>>> {
-    let mut locked = inode.lock_content_during_write().await;
+    let mut locked = inode.lock_content().await;
     let end = {
         let mut state = locked.lock_state();
         state.get_reading_handle(handle_id)?;
@@ -201,7 +202,7 @@ async fn read_draft(
     };
     let content = locked.content.as_mut().expect("a draft has content");
     base.iter().for_each(|file| content.offer_base_file(file.clone()));
-    let result = content.read_range(range.start..end).await;
+    let result = content.read_range_with(range.start..end, base.as_ref()).await;
     drop(locked);
     // The lease may have ended during the read.
     if let Some(file) = base {

@@ -11,21 +11,47 @@ use super::FileSystem;
 use crate::draft::DraftKind;
 use crate::draft_content::open_version;
 use crate::errno::{Result, translate_error, translate_node_error};
-use crate::inode::{Inode, LockedInode};
+use crate::inode::{Inode, InodeState, LockedInode};
 use crate::kernel_cache::ALL_PAGES;
 
 /// A write does not need the index, so it waits at most this long for a newer base.
 const BASE_REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// What a request does if the draft must be committed, and an append's system call may be running.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum AppendPolicy {
+    Wait,
+    /// The inode keeps its version, because that call can be waiting for the request.
+    Defer,
+}
+
+/// Returns whether following `entry` takes a commit that must wait for the end of an append.
+fn must_wait_to_follow(state: &InodeState, entry: &Entry) -> bool {
+    state.has_unfinished_append()
+        && state.get_draft_kind() == Some(DraftKind::Append)
+        && !state.is_detached
+        && state.is_extended_by(entry)
+        && !state.is_identical_to(entry)
+}
+
 impl FileSystem {
     /// Returns the inode's version under a live lease, or `None` if its content needs none.
     pub(super) async fn validate_version(&self, inode: &Arc<Inode>) -> Result<Option<File>> {
+        self.validate_version_with(inode, AppendPolicy::Wait).await
+    }
+
+    /// With [`AppendPolicy::Defer`], the result can also be a version that extends the inode's.
+    pub(super) async fn validate_version_with(
+        &self,
+        inode: &Arc<Inode>,
+        policy: AppendPolicy,
+    ) -> Result<Option<File>> {
         let is_creation_due = {
             let state = inode.lock_state();
             state.can_merge_creation() && !state.is_recently_validated()
         };
         if is_creation_due {
-            Box::pin(self.refresh_creation(inode)).await?;
+            Box::pin(self.refresh_creation(inode, policy)).await?;
         }
         loop {
             let (file, is_held) = {
@@ -43,14 +69,32 @@ impl FileSystem {
                 }
             }
             // Boxed, so that the future of a read with a live lease is small.
-            Box::pin(self.refresh_version(inode, &inode.get_path())).await?;
+            if let Some(file) =
+                Box::pin(self.refresh_version_with(inode, &inode.get_path(), policy)).await?
+            {
+                return Ok(Some(file));
+            }
         }
     }
 
     /// Lets the new file `inode` continue the file that another client may have stored under its name.
-    pub(super) async fn refresh_creation(&self, inode: &Arc<Inode>) -> Result<()> {
+    pub(super) async fn refresh_creation(
+        &self,
+        inode: &Arc<Inode>,
+        policy: AppendPolicy,
+    ) -> Result<()> {
         let requested_at = BootTime::now();
         match self.client.stat(&inode.get_path()).await {
+            Ok(entry) if policy == AppendPolicy::Defer => {
+                let mut locked = inode.lock_content().await;
+                if must_wait_to_follow(&locked.lock_state(), &entry) {
+                    self.start_validation(inode);
+                    return Ok(());
+                }
+                if locked.lock_state().creation.is_some() {
+                    self.follow_version(&mut locked, &entry, requested_at).await;
+                }
+            }
             Ok(entry) => self.merge_new_file(inode, &entry, requested_at).await,
             Err(error) if error.kind() == ErrorKind::NotFound => {}
             Err(error) => return Err(translate_error(error)),
@@ -68,26 +112,65 @@ impl FileSystem {
         inode: &Arc<Inode>,
         path: &RemotePath,
     ) -> Result<()> {
+        self.refresh_version_with(inode, path, AppendPolicy::Wait).await.map(drop)
+    }
+
+    /// Returns the current version if `policy` has kept the inode from following it.
+    async fn refresh_version_with(
+        &self,
+        inode: &Arc<Inode>,
+        path: &RemotePath,
+        policy: AppendPolicy,
+    ) -> Result<Option<File>> {
         let (requested_at, size) = (BootTime::now(), inode.lock_state().entry.size);
         let prefetched = OpenOptions { version: None, range: 0..size };
         let opening = self.client.open(path, OpenOptions::default());
         let result = self.client.prefetch_during(path, prefetched, opening).await;
-        let mut locked = inode.lock_content().await;
+        let mut locked = match (&result, policy) {
+            (Ok(file), AppendPolicy::Wait) => {
+                self.lock_content_to_follow(inode, file.entry()).await
+            }
+            _ => inode.lock_content().await,
+        };
         if locked.lock_state().is_unlinked {
             let file = self.hold_version(inode).await?;
             Self::mark_unlinked(&locked, file);
-            return Ok(());
+            return Ok(None);
         }
         let file = result.map_err(translate_node_error)?;
         let is_same_node = file.entry().node_id() == locked.lock_state().entry.node_id();
         if is_same_node && self.is_draft_later(inode, file.entry()).await {
-            return Ok(());
+            return Ok(None);
+        }
+        if policy == AppendPolicy::Defer && must_wait_to_follow(&locked.lock_state(), file.entry())
+        {
+            self.start_validation(inode);
+            return Ok(Some(file));
         }
         if !is_same_node || !self.follow_version(&mut locked, file.entry(), requested_at).await {
             return Err(Errno::ESTALE);
         }
         locked.lock_state().cache_open_file(file);
-        Ok(())
+        Ok(None)
+    }
+
+    fn start_validation(&self, inode: &Arc<Inode>) {
+        let (file_system, inode) = (self.clone_reference(), inode.clone());
+        tokio::spawn(async move { file_system.validate_version(&inode).await });
+    }
+
+    /// Locks the content for [`Self::follow_version`].
+    pub(super) async fn lock_content_to_follow<'a>(
+        &self,
+        inode: &'a Arc<Inode>,
+        entry: &Entry,
+    ) -> LockedInode<'a> {
+        let locked = inode.lock_content().await;
+        if !must_wait_to_follow(&locked.lock_state(), entry) {
+            return locked;
+        }
+        drop(locked);
+        self.lock_content_for_commit(inode).await
     }
 
     /// Opens the known version, which has been replaced since the lookup of the present `open`. The
@@ -155,7 +238,7 @@ impl FileSystem {
         entry: &Entry,
         requested_at: BootTime,
     ) {
-        let mut locked = inode.lock_content().await;
+        let mut locked = self.lock_content_to_follow(inode, entry).await;
         if locked.lock_state().creation.is_some() {
             self.follow_version(&mut locked, entry, requested_at).await;
         }
@@ -175,7 +258,10 @@ impl FileSystem {
                 if state.merge_known_version(entry, requested_at) {
                     return !state.is_detached;
                 }
-                if state.is_detached || !state.is_extended_by(entry) {
+                if state.is_detached
+                    || !state.is_extended_by(entry)
+                    || must_wait_to_follow(&state, entry)
+                {
                     return false;
                 }
                 state.get_draft_kind().filter(|_| !state.is_identical_to(entry))

@@ -10,8 +10,7 @@ use heronfs_proto::MAX_CHUNKS_PER_BLOB;
 use rustix::fs::OFlags;
 
 use super::{Descriptor, FileSystem};
-use crate::adapter::MAX_WRITE_BYTES;
-use crate::appends::{PartialAppend, may_be_first_part};
+use crate::appends::AppendCaller;
 use crate::draft::{DraftKind, WriteOrigin};
 use crate::draft_content::DraftContent;
 use crate::errno::{Result, is_out_of_space, translate_error};
@@ -103,6 +102,14 @@ impl FileSystem {
         let (is_call, is_append) = (caller.is_some(), flags.contains(OFlags::APPEND));
         let cached_caller = caller.filter(|caller| caller.lock_owner.is_none());
         let requested = offset..offset.saturating_add(data.len() as u64);
+        // Only a synchronous write through the page cache is followed by an `fsync`. `O_SYNC` includes
+        // the bit of `O_DSYNC`.
+        let must_commit = flags.intersects(OFlags::SYNC) && cached_caller.is_none();
+        let append_caller = (caller.filter(|_| is_append && !must_commit))
+            .map(|caller| AppendCaller { thread_id: caller.thread_id, handle_id });
+        if is_call {
+            inode.lock_state().append_call.record_request(append_caller);
+        }
         if is_append {
             self.check_append_offset(inode, offset).await?;
         }
@@ -114,23 +121,14 @@ impl FileSystem {
         if !is_append {
             self.refresh_base(inode, requested.end).await;
         }
-        // Only a synchronous write through the page cache is followed by an `fsync`. `O_SYNC` includes
-        // the bit of `O_DSYNC`.
-        let must_commit = flags.intersects(OFlags::SYNC) && cached_caller.is_none();
         if must_commit {
             Box::pin(self.wait_for_exited_processes_in_write(inode)).await;
         }
-        // A commit for the space of an append's second request would split it.
-        if is_append
-            && cached_caller.is_some()
-            && may_be_first_part(&requested)
-            && self.spool_directory.measure_free_bytes(0) < u64::from(MAX_WRITE_BYTES)
-        {
-            Box::pin(self.free_spool_space()).await;
-        }
         let mut can_free_spool = true;
-        let (mut locked, pieces) = loop {
-            let mut locked = inode.lock_content_during_write().await;
+        let (mut locked, pieces, needs_space) = loop {
+            let mut locked = inode.lock_content().await;
+            // No commit can make room before the end of that call.
+            let ignores_limit = locked.lock_state().has_unfinished_append();
             let (content, pieces) = {
                 let mut state = locked.lock_state();
                 match caller.filter(|_| !is_append) {
@@ -147,17 +145,20 @@ impl FileSystem {
                 self.check_length(last_offset.saturating_add(last_data.len() as u64))?;
                 (self.prepare_content(&mut locked, &state), pieces)
             };
-            let write_pieces =
-                || pieces.iter().try_for_each(|&(offset, data)| content.write_at(offset, data));
+            content.set_may_exceed_limit(ignores_limit);
+            let write_pieces = || {
+                pieces.iter().try_for_each(|&(offset, data)| content.write_at(offset, data))?;
+                Ok(append_caller.is_some() && self.is_spool_exhausted())
+            };
             match self.session_threads.run_blocking_call(write_pieces).await {
-                Ok(()) => break (locked, pieces),
+                Ok(needs_space) => break (locked, pieces, needs_space),
                 Err(cause) if can_free_spool && is_out_of_space(&cause) => drop(locked),
                 Err(cause) => {
                     let context = "cannot spool a write; see --spool-limit and --cache-dir";
                     return Err(self.fail_write(&mut locked, Error::from_io(context, cause)).await);
                 }
             }
-            can_free_spool = self.free_spool_space().await;
+            can_free_spool = self.free_spool_space(inode, ignores_limit).await;
         };
         let content = locked.content.as_mut().expect("the write was spooled");
         let is_streamed = {
@@ -180,8 +181,7 @@ impl FileSystem {
                     None if range == requested => state.record_direct_write(range),
                     None => state.record_external_change(range),
                 }
-                state.kernel_cache.partial_append = (cached_caller.filter(|_| is_append))
-                    .and_then(|caller| PartialAppend::new(&requested, caller.thread_id));
+                append_caller.inspect(|&caller| state.append_call.record_bytes(caller));
             }
             let kind = if is_append { DraftKind::Append } else { DraftKind::Edit };
             let draft = state.record_change(kind, length);
@@ -199,7 +199,15 @@ impl FileSystem {
                 return Err(self.fail_write(&mut locked, error).await);
             }
         }
-        if must_commit { self.commit_draft(&mut locked).await } else { Ok(()) }
+        // Another call can have begun only if the caller was killed.
+        if must_commit && !locked.lock_state().has_unfinished_append() {
+            return self.commit_draft(&mut locked).await;
+        }
+        drop(locked);
+        if needs_space {
+            Box::pin(self.commit_after_append_call(inode)).await;
+        }
+        Ok(())
     }
 
     /// A draft that lacks a write is never committed. That of an unlinked file stays usable.
@@ -210,8 +218,8 @@ impl FileSystem {
         Box::pin(self.fail_draft(locked, error)).await
     }
 
-    /// Commits the largest draft, and returns whether a write may fit in the spool now.
-    async fn free_spool_space(&self) -> bool {
+    /// Commits the largest draft, and returns whether a write to `own_inode` may fit in the spool now.
+    async fn free_spool_space(&self, own_inode: &Arc<Inode>, has_ignored_limit: bool) -> bool {
         let recovery = &self.spool_directory.recovery;
         if recovery.get_used_bytes() > recovery.measure_usage() {
             return true;
@@ -223,7 +231,17 @@ impl FileSystem {
             .list_inodes(|state| !state.is_unlinked && get_spooled_bytes(state) > 0);
         let largest = inodes.into_iter().max_by_key(|inode| get_spooled_bytes(&inode.lock_state()));
         let Some(inode) = largest else { return false };
-        let mut locked = inode.lock_content().await;
+        // A write waits neither for its own call, nor for one that may be waiting for it.
+        let mut locked = match Arc::ptr_eq(&inode, own_inode) || has_ignored_limit {
+            true => inode.lock_content().await,
+            false => self.lock_content_for_commit(&inode).await,
+        };
+        if has_ignored_limit {
+            // The disk is full, and nothing else can free it.
+            locked.lock_state().append_call.allow_split();
+        } else if Arc::ptr_eq(&inode, own_inode) && locked.lock_state().has_unfinished_append() {
+            return true;
+        }
         if get_spooled_bytes(&locked.lock_state()) > 0 {
             // The writers of that file report a failure.
             let _ = self.commit_draft_implicitly(&mut locked).await;
@@ -294,7 +312,7 @@ impl FileSystem {
     ) -> Result<LockedInode<'a>> {
         let mut deadline = None;
         loop {
-            let locked = inode.lock_content().await;
+            let locked = self.lock_content_for_commit(inode).await;
             if !locked.lock_state().has_unreported_bytes() {
                 return Ok(locked);
             }
@@ -340,7 +358,7 @@ impl FileSystem {
         if inode.lock_state().get_handle(destination.handle_id)?.is_synchronous {
             Box::pin(self.wait_for_exited_processes_in_write(&inode)).await;
         }
-        let mut locked = inode.lock_content().await;
+        let mut locked = self.lock_content_for_commit(&inode).await;
         let end = offset.saturating_add(length).min(file.entry().size);
         let is_synchronous = {
             let mut state = locked.lock_state();

@@ -3,7 +3,7 @@
 //! An invalidation would do that, but it also detaches the pages that an `O_DIRECT` read of another file system
 //! has pinned as its destination, whose bytes are then lost. The watchdog therefore calls `sync_file_range`. It opens the
 //! inode by a random name in the mount point, which needs neither the index nor a lock of the file.
-//! In the same way it takes the kernel's lock of the inode for a truncation.
+//! In the same way it takes the kernel's lock of the inode, for a truncation or between two appends.
 
 use std::collections::HashMap;
 use std::ffi::OsString;
@@ -86,16 +86,22 @@ impl FileSystem {
 
     /// Waits for the running write to `inode`, and excludes later ones. Returns `None` after the
     /// timeout, or if the mount point no longer leads to this mount.
-    pub(super) async fn lock_kernel_inode(
-        self: &Arc<Self>,
+    pub(super) async fn lock_kernel_inode(&self, inode: &Arc<Inode>) -> Option<KernelInodeLock> {
+        let lock = self.request_kernel_lock(inode);
+        tokio::time::timeout(self.client.timeout(), lock).await.ok()?.ok()
+    }
+
+    /// Like [`Self::lock_kernel_inode`], without a timeout.
+    pub(super) fn request_kernel_lock(
+        &self,
         inode: &Arc<Inode>,
-    ) -> Option<KernelInodeLock> {
-        let (file_system, inode, (sender, lock)) =
-            (self.clone(), inode.clone(), oneshot::channel());
+    ) -> oneshot::Receiver<KernelInodeLock> {
+        let file_system = self.clone_reference();
+        let (inode, (sender, lock)) = (inode.clone(), oneshot::channel());
         tokio::spawn(async move {
             file_system.run_on_file(&inode, Some(sender), |path| Task::TruncateFile { path }).await
         });
-        tokio::time::timeout(self.client.timeout(), lock).await.ok()?.ok()
+        lock
     }
 
     /// Answers the `setattr` of `handle_id` if it is the watchdog's.

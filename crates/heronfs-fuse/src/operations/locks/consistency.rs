@@ -49,7 +49,7 @@ impl FileSystem {
         if !needs_node(&inode.lock_state()) {
             return Ok(());
         }
-        let mut locked = inode.lock_content().await;
+        let mut locked = self.lock_content_for_commit(inode).await;
         let options = {
             let state = locked.lock_state();
             if !needs_node(&state) {
@@ -157,7 +157,7 @@ impl FileSystem {
         requested_at: BootTime,
     ) {
         self.write_back_pages(inode).await;
-        let mut locked = inode.lock_content().await;
+        let mut locked = self.lock_content_for_commit(inode).await;
         if let Some(file) = current {
             let (is_changed, loses_truncation) = {
                 let state = locked.lock_state();

@@ -321,7 +321,7 @@ impl FileSystem {
         if !may_be_committing && !is_changed_since(&inode.lock_state(), *granted_at) {
             return Ok(());
         }
-        let mut locked = inode.lock_content().await;
+        let mut locked = self.lock_content_for_commit(inode).await;
         if !is_changed_since(&locked.lock_state(), *granted_at) {
             return Ok(());
         }
