@@ -118,10 +118,9 @@ modification time; that reply could repeat the old time instead. An extension of
 | A lock was not refused after another host's append. | A local append had been committed behind it, and that version counted as local. | A moved append counts as a remote change. |
 | A single host got `EAGAIN`. | The kernel had evicted the inode, and the next one took the mount's own version for a remote one. | Each commit advances the recorded read-only opens that were current. |
 
-Each has a test that failed without its fix. With 0.2.0, the first four cases gave the right result or `ESTALE`. Two more regressions remain, as expected failures:
+Each has a test that failed without its fix. With 0.2.0, the first four cases gave the right result or `ESTALE`. Two more regressions were found:
 
-- An append is split if its buffer is not resident. Only the kernel's lock of the inode shows the end of a call exactly. The watchdog could take it before a commit,
-  but `fsync`, `setattr`, `rename`, `unlink` and a write at a full spool commit while their caller holds it. The kernel's length is no substitute, because the daemon raises it after each moved append. Neither was built.
+- An append was split if its buffer was not resident. [The kernel's lock](bugs/append-call-boundaries.md#the-end-of-a-call) has fixed that.
 - A descriptor gets `ESTALE` after a moved append that only passed through a cached page. `sendfile` and mappings send no request, so nothing shows that it has not used those bytes.
 
 No loss, wrong byte or hang appeared in these, each run once on a loaded machine:
@@ -145,6 +144,5 @@ Two apparent losses were the tools': `gdbmtool` exits 0 when its lock is refused
 | [Zeros for appended bytes](bugs/cached-read-returns-zero-for-append.md) | A cached write copies before it raises the length, so it has no such window. A direct or remote append has it, and now for every reader. But each `read` beside a writer names its thread first, and the raise waits for that. With a follower at `SCHED_IDLE`, 238,000 reads beside 22,000 local and remote appends returned no zero. Storing the bytes first is impossible, because a store raises the length before it copies. |
 | [A `stat` that zeroes the next append](bugs/attribute-reply-zeroes-append.md) | The kernel discards attributes during a cached write, and a direct append beside a reader now raises the length itself. The `stat` must so stall from an append without readers until after an `open`, a second append and a read. |
 | A writeback during a cached write that extends the same page | By the patch, kernels that write back through iomap (from 6.17) zeroed the copied bytes before the daemon read them. The daemon cannot see that. On 7.3, 5,266 such writes beside a loop of `sync_file_range` lost nothing. |
-| [A split append](bugs/append-call-boundaries.md) | A request does not say whether its call continues. After one that completes a page, commits wait for 100 ms, or until its thread has run or has called `fsync` or `close`. Waiting after every append would starve them. |
 | [`sendfile` at the old end](bugs/sendfile-reports-old-end.md) | The kernel sends no request. io_uring now asks for the attributes, and is right. |
 | [`..` of a hidden `O_PATH` descriptor](bugs/moved-directory-keeps-old-parent.md) | The kernel resolves it alone. Polling every cached directory would load the index after each `find`. |

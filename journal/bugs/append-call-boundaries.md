@@ -14,3 +14,28 @@
 - **Tests:** `test_write_that_must_not_append_is_refused`, `test_write_that_must_not_append_is_not_appended_after_a_truncation`. Expected failures:
   `test_synchronous_append_of_many_buffers_is_one_version`, `test_write_of_a_hidden_caller_that_must_not_append_is_not_appended`.
 - **Since [the page cache](../page-cache.md):** A descriptor with `O_SYNC` or `O_DSYNC` commits once for each call, and `RWF_NOAPPEND` is recognized without tracing.
+
+## The end of a call
+
+A cached append arrives in several requests at a partly written page, at a source page that is not resident, and after 256 pages. So a request can end at any byte.
+A timer held commits back for 100 ms after a request that completed a page. A stalled source, a stalled daemon or a full spool defeated it.
+
+| option | result |
+|---|---|
+| The timer after every append (not built) | Starves commits, and is no more exact. |
+| Compare the request's offset with the kernel's length, which rises at the end of the call (not built) | The daemon raises that length itself after a moved append. |
+| Commit only the finished calls (not built) | For one thread, no request shows that the previous call has finished. |
+| **A request whose caller holds the kernel's lock of the inode proves the end** | Chosen. If none arrives, the watchdog calls `ftruncate`, which the daemon refuses. |
+
+Another thread's write, and a `close` or a lock request of the same thread, prove it too, so `echo >> log` needs no watchdog. Three deadlocks shaped the rest:
+
+- The lock's holder can be waiting for the committer, as two `fsync` calls on two inodes of a node do. A waiter therefore wakes at any proof, not only at the watchdog's.
+- The call can wait for a page read, and that used to commit the draft after another host's append. It now takes the base's bytes from the newer version, and leaves the commit to a task.
+- The call cannot wait for its own end at `--spool-limit`. It exceeds the limit instead, and a task commits behind it.
+
+For any other cycle, the commit fails after 4 timeouts, and the draft becomes a recovery file.
+
+Still split: a call that fills the disk (a draft is committed once 2 MiB are left), a call on a mount whose mount point is detached or covered, and a direct
+`RWF_DSYNC` call of over 256 buffers, whose every request must be committed before its reply.
+
+11 cases of `test_append_whose_buffer_is_not_resident_is_not_split` and `test_full_spool_does_not_split_an_append` failed with the timer.
