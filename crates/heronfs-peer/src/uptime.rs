@@ -1,15 +1,34 @@
-//! Sans-IO measurement of a peer's overnight uptime.
+//! Sans-IO measurement of a peer's uptime, and the availability tier that follows from it.
 //!
-//! The result is the uptime in the worst hour of the day over the last week. That needs no time
-//! zone, and also rates a laptop low that is absent by day.
+//! A *night off* is a day on which the peer was off during its worst hour of the day. That needs no
+//! time zone, and also counts for a laptop that is absent by day. `journal/availability-tiers.md`
+//! has the reasons for the limits.
 
 use std::collections::VecDeque;
 
+use heronfs_proto::AvailabilityTier;
+use heronfs_proto::ring::PeerInfo;
 use serde::{Deserialize, Serialize};
 
 const HOUR_SECONDS: u64 = 3600;
 const HOURS_PER_DAY: usize = 24;
-const HISTORY_HOURS: usize = 7 * HOURS_PER_DAY;
+/// A tier follows from this many nights.
+const RATED_NIGHT_COUNT: usize = 28;
+/// A shorter history includes no weekend for certain, and gives no tier.
+const MIN_NIGHT_COUNT: usize = 7;
+/// The earlier half only decides whether a peer near a limit keeps the better tier.
+const HISTORY_HOURS: usize = (2 * RATED_NIGHT_COUNT + 1) * HOURS_PER_DAY;
+/// The most nights off in [`RATED_NIGHT_COUNT`] for each tier of a history but the worst.
+const TIER_LIMITS: [(usize, AvailabilityTier); 3] = [
+    (1, AvailabilityTier::RARELY_OFF),
+    (6, AvailabilityTier::SOMETIMES_OFF),
+    (12, AvailabilityTier::OFTEN_OFF),
+];
+/// A peer loses its tier only this many nights beyond the limit, so one weekend changes nothing.
+const HYSTERESIS_NIGHT_COUNT: usize = 3;
+/// Peers have habits if the variance of their nights off is this many times that of equal peers with
+/// independent nights. Equal peers that draw each weekend as a whole have a ratio of 1.9.
+const MIN_HABIT_VARIANCE_RATIO: f64 = 5.0;
 
 /// The seconds that a peer ran in each recent hour. Times are seconds since the Unix epoch. A
 /// wrong clock can only make the result wrong, which affects rank and never safety.
@@ -44,26 +63,46 @@ impl UptimeHistory {
         let first_hour = (last_hour + 1).saturating_sub(self.up_seconds.len() as u64);
         self.start_time = self.start_time.max(first_hour * HOUR_SECONDS);
         let up_since = time.saturating_sub(running_seconds).max(self.end_time);
-        for (seconds, hour) in self.up_seconds.iter_mut().zip(first_hour..) {
+        let hours = (up_since / HOUR_SECONDS..=last_hour).rev();
+        for (seconds, hour) in self.up_seconds.iter_mut().rev().zip(hours) {
             *seconds = seconds.saturating_add(count_overlap(hour, up_since, time) as u16);
         }
         self.end_time = time;
     }
 
-    /// Returns the uptime of the worst hour of the day, in percent. A peer that has not observed a
-    /// whole day gets at most 50, because its night may still come.
-    pub fn get_min_hourly_uptime_percent(&self) -> u8 {
-        let mut totals = [(0, 0); HOURS_PER_DAY];
-        for (seconds, hour) in self.up_seconds.iter().zip(self.start_time / HOUR_SECONDS..) {
-            let (up_total, observed_total) = &mut totals[hour as usize % HOURS_PER_DAY];
-            *up_total += u64::from(*seconds);
-            *observed_total += count_overlap(hour, self.start_time, self.end_time);
+    /// Rates the peer. `is_always_on` is its setting.
+    pub fn rate_uptime(&self, is_always_on: bool) -> UptimeRating {
+        let night_count = self.up_seconds.len().saturating_sub(1) / HOURS_PER_DAY;
+        let night_count = night_count.min(2 * RATED_NIGHT_COUNT);
+        if night_count < MIN_NIGHT_COUNT {
+            return UptimeRating::from_setting(is_always_on);
         }
-        let percentages =
-            totals.iter().filter_map(|(up, observed)| (100 * up).checked_div(*observed));
-        let worst = percentages.min().unwrap_or(100).min(100) as u8;
-        let has_whole_day = self.end_time - self.start_time >= HOURS_PER_DAY as u64 * HOUR_SECONDS;
-        if has_whole_day { worst } else { worst / 2 }
+        // Bit `i` of an element is set if the peer was off during that hour `i` days ago.
+        let mut off_days = [0u64; HOURS_PER_DAY];
+        let past_hours = self.up_seconds.iter().rev().skip(1).take(night_count * HOURS_PER_DAY);
+        for (age, &seconds) in past_hours.enumerate() {
+            let is_off = u64::from(seconds) < HOUR_SECONDS / 2;
+            off_days[age % HOURS_PER_DAY] |= u64::from(is_off) << (age / HOURS_PER_DAY);
+        }
+        // Replaying the recent days gives the hysteresis without further stored state.
+        let mut rating =
+            UptimeRating { tier: AvailabilityTier::MOSTLY_OFF, ..UptimeRating::default() };
+        for age in (0..=(night_count - MIN_NIGHT_COUNT).min(RATED_NIGHT_COUNT)).rev() {
+            let observed_count = (night_count - age).min(RATED_NIGHT_COUNT);
+            let count_off = |days: &u64| (days >> age & ((1 << observed_count) - 1)).count_ones();
+            let off_count = off_days.iter().map(count_off).max().unwrap_or(0) as usize;
+            let scaled_count = off_count * RATED_NIGHT_COUNT / observed_count;
+            let best_tier = select_tier(scaled_count.saturating_sub(HYSTERESIS_NIGHT_COUNT));
+            rating = UptimeRating {
+                tier: rating.tier.clamp(best_tier, select_tier(scaled_count)),
+                off_night_count: off_count as u8,
+                observed_night_count: observed_count as u8,
+            };
+        }
+        if is_always_on && rating.tier <= AvailabilityTier::SOMETIMES_OFF {
+            rating.tier = AvailabilityTier::ALWAYS_ON;
+        }
+        rating
     }
 }
 
@@ -72,50 +111,188 @@ fn count_overlap(hour: u64, start: u64, end: u64) -> u64 {
     end.min((hour + 1) * HOUR_SECONDS).saturating_sub(start.max(hour * HOUR_SECONDS))
 }
 
+fn select_tier(off_night_count: usize) -> AvailabilityTier {
+    let entry = TIER_LIMITS.iter().find(|(limit, _)| off_night_count <= *limit);
+    entry.map_or(AvailabilityTier::MOSTLY_OFF, |(_, tier)| *tier)
+}
+
+/// What a peer's own history and setting say about it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct UptimeRating {
+    /// Its tier where peers have habits.
+    pub tier: AvailabilityTier,
+    /// The nights among `observed_night_count` on which it was off.
+    pub off_night_count: u8,
+    /// The number of rated nights; 0 if the history is too short.
+    pub observed_night_count: u8,
+}
+
+impl Default for UptimeRating {
+    fn default() -> Self {
+        Self::from_setting(false)
+    }
+}
+
+impl UptimeRating {
+    /// Returns the rating of a peer without a history. `is_always_on` is its setting.
+    pub fn from_setting(is_always_on: bool) -> Self {
+        let tier = match is_always_on {
+            true => AvailabilityTier::ALWAYS_ON,
+            false => AvailabilityTier::SOMETIMES_OFF,
+        };
+        Self { tier, off_night_count: 0, observed_night_count: 0 }
+    }
+
+    /// Writes the rating into `local`. Unless `has_habits`, only the setting affects the tier.
+    pub fn update_peer(self, local: &mut PeerInfo, has_habits: bool) {
+        let is_always_on = self.tier == AvailabilityTier::ALWAYS_ON;
+        let tier = if has_habits { self.tier } else { Self::from_setting(is_always_on).tier };
+        let has_history = self.observed_night_count > 0;
+        local.availability_tier = Some(tier);
+        local.off_night_count = (self.observed_night_count == 28).then_some(self.off_night_count);
+        // Release 0.2.0 prefers peers from 55 percent, and itself announces 50 on its first day.
+        let unrated_percent = if has_history { 75 } else { 50 };
+        local.min_hourly_uptime_percent = [100, 100, unrated_percent, 25, 0][tier.get_index()];
+    }
+}
+
+/// Returns whether the histories of `peers` predict their next nights. If all are off equally often,
+/// tiers would follow luck: copies would gather on a few peers, and move again every week.
+pub fn detect_habits<'a>(peers: impl Iterator<Item = &'a PeerInfo> + Clone) -> bool {
+    let get_counts = |peer: &PeerInfo| {
+        let observed_count = RATED_NIGHT_COUNT as u8;
+        Some((f64::from(peer.off_night_count?.min(observed_count)), f64::from(observed_count)))
+    };
+    let counts = peers.filter_map(get_counts);
+    let (peer_count, off_total, observed_total) =
+        counts.clone().fold((0.0, 0.0, 0.0), |sum, it| (sum.0 + 1.0, sum.1 + it.0, sum.2 + it.1));
+    if peer_count < 2.0 {
+        return false;
+    }
+    let off_share = off_total / observed_total;
+    // Peers that hardly ever power off have a habit too.
+    if off_share * RATED_NIGHT_COUNT as f64 <= TIER_LIMITS[0].0 as f64 {
+        return true;
+    }
+    let deviations = counts.map(|(off, observed)| (off - off_share * observed).powi(2) / observed);
+    let variance = deviations.sum::<f64>() / (peer_count - 1.0);
+    variance > MIN_HABIT_VARIANCE_RATIO * off_share * (1.0 - off_share)
+}
+
 #[cfg(test)]
 mod tests {
+    use heronfs_proto::{Contact, Incarnation, PeerId};
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
     use super::*;
 
-    const START: u64 = 1_800_001_234;
-    const DAY: u64 = 24 * HOUR_SECONDS;
+    /// Noon on a Monday.
+    const START_TIME: u64 = 1_799_064_000;
+    const DAY_SECONDS: u64 = 24 * HOUR_SECONDS;
 
-    fn measure_min_hourly_uptime_percent(duration: u64, is_up: impl Fn(u64) -> bool) -> u8 {
-        let mut history = UptimeHistory::new(START);
-        for offset in (60..=duration).step_by(60).filter(|offset| is_up(*offset)) {
-            history.record_uptime(START + offset, 60);
+    /// Returns `night_count` days of a peer that is off from 20:00 to 08:00 if `is_off` holds.
+    fn record_nights(night_count: u64, mut is_off: impl FnMut(u64) -> bool) -> UptimeHistory {
+        let mut history = UptimeHistory::new(START_TIME);
+        for night in 0..night_count {
+            let noon_time = START_TIME + night * DAY_SECONDS;
+            history.record_uptime(noon_time + 8 * HOUR_SECONDS, DAY_SECONDS);
+            let running_seconds = if is_off(night) { 4 * HOUR_SECONDS } else { DAY_SECONDS };
+            history.record_uptime(noon_time + DAY_SECONDS, running_seconds);
         }
-        history.get_min_hourly_uptime_percent()
+        history
+    }
+
+    fn get_tier_name(
+        night_count: u64,
+        is_always_on: bool,
+        is_off: fn(u64) -> bool,
+    ) -> &'static str {
+        record_nights(night_count, is_off).rate_uptime(is_always_on).tier.get_name()
+    }
+
+    fn describe_peer(history: &UptimeHistory, has_habits: bool) -> PeerInfo {
+        let contact = Contact { peer_id: PeerId(0), address: ([127, 0, 0, 1], 1).into() };
+        let mut peer = PeerInfo::new(contact, Incarnation(0));
+        history.rate_uptime(false).update_peer(&mut peer, has_habits);
+        peer
     }
 
     #[test]
-    fn peer_that_stays_on_is_stable_after_one_day() {
-        assert_eq!(measure_min_hourly_uptime_percent(DAY / 2, |_| true), 50);
-        assert_eq!(measure_min_hourly_uptime_percent(DAY, |_| true), 100);
-        assert_eq!(measure_min_hourly_uptime_percent(30 * DAY, |_| true), 100);
+    fn habit_gives_its_tier_after_one_week_and_keeps_it() {
+        assert_eq!(get_tier_name(6, false, |_| false), "sometimes-off");
+        assert_eq!(get_tier_name(6, false, |_| true), "sometimes-off");
+        for night_count in 7..100 {
+            assert_eq!(get_tier_name(night_count, false, |_| false), "rarely-off");
+            assert_eq!(get_tier_name(night_count, false, |it| it % 7 == 0), "sometimes-off");
+            assert_eq!(get_tier_name(night_count, false, |it| it % 7 >= 4), "often-off");
+            assert_eq!(get_tier_name(night_count, false, |_| true), "mostly-off");
+        }
     }
 
     #[test]
-    fn peer_that_is_off_each_night_has_no_stability() {
-        assert_eq!(
-            measure_min_hourly_uptime_percent(9 * DAY, |offset| offset % DAY < 20 * HOUR_SECONDS),
-            0
-        );
+    fn daily_restart_is_no_night_off() {
+        let mut history = UptimeHistory::new(START_TIME);
+        for day in 1..=30 {
+            history.record_uptime(START_TIME + day * DAY_SECONDS, DAY_SECONDS - 600);
+        }
+        assert_eq!(history.rate_uptime(false).off_night_count, 0);
     }
 
     #[test]
-    fn one_night_off_costs_a_seventh_and_is_forgotten_after_a_week() {
-        let is_up = |offset| !(5 * DAY..5 * DAY + 8 * HOUR_SECONDS).contains(&offset);
-        assert!((83..=86).contains(&measure_min_hourly_uptime_percent(9 * DAY, is_up)));
-        assert_eq!(measure_min_hourly_uptime_percent(13 * DAY, is_up), 100);
+    fn one_weekend_off_keeps_a_tier_that_it_would_not_earn() {
+        assert_eq!(get_tier_name(60, false, |it| (50..53).contains(&it)), "rarely-off");
+        assert_eq!(get_tier_name(60, false, |it| (50..55).contains(&it)), "sometimes-off");
+        assert_eq!(get_tier_name(60, false, |it| it < 35), "sometimes-off");
+        assert_eq!(get_tier_name(62, false, |it| it < 35), "rarely-off");
+    }
+
+    #[test]
+    fn setting_applies_at_once_and_until_the_history_contradicts_it() {
+        assert_eq!(get_tier_name(0, true, |_| false), "always-on");
+        assert_eq!(get_tier_name(7, true, |it| it % 7 >= 4), "often-off");
+        assert_eq!(get_tier_name(69, true, |it| it >= 60), "always-on");
+        assert_eq!(get_tier_name(70, true, |it| it >= 60), "often-off");
+        assert_eq!(get_tier_name(92, true, |it| (60..70).contains(&it)), "always-on");
+    }
+
+    #[test]
+    fn equal_peers_with_random_nights_have_no_habits() {
+        let mut random = StdRng::seed_from_u64(1);
+        for night_count in [7, 14, 28].repeat(50) {
+            let draw_peer = |_| {
+                let mut is_off = false;
+                let history = record_nights(night_count, |night| {
+                    is_off = if night % 7 > 4 { is_off } else { random.random_bool(0.2) };
+                    is_off
+                });
+                describe_peer(&history, false)
+            };
+            let peers = Vec::from_iter((0..41).map(draw_peer));
+            assert!(!detect_habits(peers.iter()));
+            let is_unrated =
+                |peer: &PeerInfo| peer.get_availability_tier() == AvailabilityTier::SOMETIMES_OFF;
+            assert!(peers.iter().all(is_unrated));
+        }
+    }
+
+    #[test]
+    fn servers_have_habits_alone_and_beside_peers_that_are_off_on_weekends() {
+        let server = describe_peer(&record_nights(28, |_| false), true);
+        let desktop = describe_peer(&record_nights(28, |it| it % 7 >= 4), true);
+        assert!(detect_habits([&server; 5].into_iter()));
+        assert!(detect_habits([&server, &desktop].repeat(10).into_iter()));
+        assert!(!detect_habits([&desktop; 5].into_iter()));
+        assert!(!detect_habits([&server].into_iter()));
     }
 
     #[test]
     fn clock_steps_keep_the_history_bounded() {
-        let mut history = UptimeHistory::new(START);
-        history.record_uptime(START + 10_000 * DAY, 60);
+        let mut history = UptimeHistory::new(START_TIME);
+        history.record_uptime(START_TIME + 10_000 * DAY_SECONDS, 60);
         assert_eq!(
-            (history.up_seconds.len(), history.get_min_hourly_uptime_percent()),
-            (HISTORY_HOURS, 0)
+            (history.up_seconds.len(), history.rate_uptime(false).tier),
+            (HISTORY_HOURS, AvailabilityTier::MOSTLY_OFF)
         );
         history.record_uptime(5, 60);
         assert_eq!(history, UptimeHistory::new(5));

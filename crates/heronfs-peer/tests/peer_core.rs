@@ -63,6 +63,7 @@ fn build_core(index: usize, peer_count: usize, history: Option<StoredHistory>) -
     let config = CoreConfig {
         ring: RingConfig { local, seeds, recent_neighbors: Vec::new(), random_seed },
         replica: ReplicaConfig::new(Default::default(), 0, random_seed),
+        uptime: Default::default(),
         has_index_database: false,
         history,
         leave_timeout: LEAVE_TIMEOUT,
@@ -323,7 +324,7 @@ fn small_change_in_used_space_is_announced_late_and_a_threshold_at_once() {
             address,
             used_bytes,
             capacity_bytes: 10_000,
-            min_hourly_uptime_percent: 0,
+            uptime: Default::default(),
             is_link_busy: false,
             is_downlink_busy: false,
         };
@@ -352,7 +353,7 @@ fn new_address_reaches_the_index_and_the_voter_records_of_neighbors() {
         address,
         used_bytes,
         capacity_bytes,
-        min_hourly_uptime_percent: 0,
+        uptime: Default::default(),
         is_link_busy: false,
         is_downlink_busy: false,
     };
@@ -425,7 +426,7 @@ fn first_address_is_not_the_loopback_address_of_a_host_without_one() {
             address,
             used_bytes: 0,
             capacity_bytes: u64::MAX,
-            min_hourly_uptime_percent: 0,
+            uptime: Default::default(),
             is_link_busy: false,
             is_downlink_busy: false,
         };

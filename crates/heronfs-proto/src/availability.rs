@@ -35,6 +35,12 @@ impl AvailabilityTier {
         self <= Self::RARELY_OFF
     }
 
+    /// Returns whether a copy or a voter on a peer of tier `current` should move to one of this tier.
+    /// Luck changes a history by one tier, so that alone moves nothing.
+    pub fn is_worth_move_from(self, current: Self) -> bool {
+        self < current && (self == Self::ALWAYS_ON || self.get_index() + 2 <= current.get_index())
+    }
+
     /// Returns the name that commands and metrics show.
     pub fn get_name(self) -> &'static str {
         ["always-on", "rarely-off", "sometimes-off", "often-off", "mostly-off"][self.get_index()]

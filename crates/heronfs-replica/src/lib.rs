@@ -36,10 +36,13 @@ pub use control::ReplicaControl;
 pub use heronfs_proto::replica::ReplicaMessage;
 pub use interface::*;
 pub use plan::rank::{
-    PeerClass, STABLE_UPTIME_PERCENT, accepts_uploads, get_upload_room_bytes, rank_for_placement,
+    BEST_TIER_COPY_COUNT, PeerClass, RankPurpose, Ranking, accepts_uploads, get_upload_room_bytes,
+    rank_for_placement,
 };
 pub use stored_metadata::requires_metadata_sync;
 
+/// The uptime from which release 0.2.0 prefers a peer.
+pub const STABLE_UPTIME_PERCENT: u8 = 55;
 /// The largest number of outstanding [`ReplicaOutput::Pull`]s.
 pub const MAX_ACTIVE_PULL_COUNT: usize = 16;
 /// The largest number of segments in one [`IndexCheck::Statuses`].

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use heronfs_index::CatchUpLimits;
+use heronfs_peer::uptime::UptimeRating;
 use heronfs_proto::ClusterParameters;
 use heronfs_replica::ReplicaConfig;
 
@@ -77,8 +78,8 @@ pub struct PeerSettings {
     pub zone: String,
     /// The disk space that chunks may use.
     pub capacity_bytes: u64,
-    /// The overnight uptime in percent.
-    pub min_hourly_uptime_percent: u8,
+    /// What its history and its setting say about the host's availability.
+    pub uptime: UptimeRating,
     /// Foreground traffic uses much of the link in any direction, and in the receiving one.
     pub busy_flags: [bool; 2],
 }
@@ -88,7 +89,7 @@ impl Default for PeerSettings {
         Self {
             zone: String::new(),
             capacity_bytes: 1 << 40,
-            min_hourly_uptime_percent: 100,
+            uptime: UptimeRating::default(),
             busy_flags: [false; 2],
         }
     }

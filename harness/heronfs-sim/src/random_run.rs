@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use heronfs_client::{ErrorKind, Result};
 use heronfs_peer::PeerFault;
+use heronfs_peer::uptime::UptimeRating;
 use heronfs_proto::consensus::TARGET_VOTER_COUNT;
 use heronfs_proto::index::{DEFAULT_RETENTION, Mutation, Query, UPLOAD_TIMEOUT};
 use heronfs_proto::path::{Name, RemotePath};
@@ -173,13 +174,9 @@ fn start_cluster(seed: u64, is_mild: bool) -> Simulation {
     };
     let zone_count = random.random_range(1..5);
     for index in 0..peer_count {
-        let (zone, min_hourly_uptime_percent) =
-            (format!("zone{}", index % zone_count), if random.random_bool(0.7) { 100 } else { 20 });
-        simulation.add_peer(PeerSettings {
-            zone,
-            min_hourly_uptime_percent,
-            ..PeerSettings::default()
-        });
+        let zone = format!("zone{}", index % zone_count);
+        let uptime = UptimeRating::from_setting(random.random_bool(0.7));
+        simulation.add_peer(PeerSettings { zone, uptime, ..PeerSettings::default() });
     }
     simulation.list_peers().into_iter().for_each(|host_id| simulation.start_peer(host_id));
     simulation.advance_time(Duration::from_secs(4));

@@ -58,10 +58,10 @@ impl HostMonitor {
             let running_seconds = started_at.elapsed().as_secs() - recorded_seconds;
             if running_seconds >= ADDRESS_INTERVAL.as_secs() {
                 recorded_seconds += running_seconds;
-                host.min_hourly_uptime_percent = self.state.update_state(|state| {
+                host.uptime = self.state.update_state(|state| {
                     // The extra second absorbs the rounding of the two clocks.
                     state.uptime.record_uptime(get_unix_seconds(), running_seconds + 1);
-                    state.uptime.get_min_hourly_uptime_percent()
+                    state.uptime.rate_uptime(self.config.is_always_on)
                 });
             }
             let Usage { used_bytes, capacity_bytes, .. } = self.plane.disk.store().get_usage();

@@ -80,9 +80,9 @@ impl Resources {
         bound_address: SocketAddr,
         seeds: &[SocketAddr],
     ) -> HostState {
-        let (remotes, min_hourly_uptime_percent) = self.state.update_state(|state| {
+        let (remotes, uptime) = self.state.update_state(|state| {
             state.uptime.record_uptime(get_unix_seconds(), 0);
-            (state.list_remote_addresses(seeds), state.uptime.get_min_hourly_uptime_percent())
+            (state.list_remote_addresses(seeds), state.uptime.rate_uptime(config.is_always_on))
         });
         // The host monitor corrects the address once the network and name resolution work.
         let resolved_address = config.advertised_address.as_ref().and_then(|name| {
@@ -102,7 +102,7 @@ impl Resources {
             address,
             used_bytes,
             capacity_bytes,
-            min_hourly_uptime_percent,
+            uptime,
             is_link_busy: false,
             is_downlink_busy: false,
         }
@@ -123,11 +123,6 @@ impl Resources {
             retiring: state.is_retiring,
             used_bytes: host.used_bytes,
             capacity_bytes: host.capacity_bytes,
-            min_hourly_uptime_percent: host.min_hourly_uptime_percent,
-            availability_tier: Some(match config.is_always_on {
-                true => heronfs_proto::AvailabilityTier::ALWAYS_ON,
-                false => defaults.get_availability_tier(),
-            }),
             host_name: rustix::system::uname().nodename().to_string_lossy().into_owned(),
             ..defaults
         };
@@ -139,6 +134,7 @@ impl Resources {
             history: load_history(&config.data_directory, recent_neighbors.len()),
             ring: RingConfig { local, seeds, recent_neighbors, random_seed: rand::random() },
             replica,
+            uptime: host.uptime,
             has_index_database: FileStorage::new(self.index_path.clone()).exists(),
             leave_timeout: config.leave_timeout,
         };

@@ -16,6 +16,7 @@ use heronfs_ring::{ConnectionFailure, RingConfig};
 use heronfs_routing::CallId;
 
 use super::StoredHistory;
+use crate::uptime::UptimeRating;
 
 /// The inputs of [`super::PeerCore::new`].
 #[derive(Clone, Debug)]
@@ -24,6 +25,8 @@ pub struct CoreConfig {
     pub ring: RingConfig,
     /// The settings of replica control.
     pub replica: ReplicaConfig,
+    /// The initial [`HostState::uptime`].
+    pub uptime: UptimeRating,
     /// The index database exists, so the `IndexService` must run from the start.
     pub has_index_database: bool,
     /// The last [`PeerOutput::PersistHistory`], or `None` if this peer ID has never had a neighbor.
@@ -45,8 +48,8 @@ pub struct HostState {
     pub used_bytes: u64,
     /// The disk space that chunks may use.
     pub capacity_bytes: u64,
-    /// The overnight uptime in percent.
-    pub min_hourly_uptime_percent: u8,
+    /// What its history and its setting say about the host's availability.
+    pub uptime: UptimeRating,
     /// Foreground traffic uses much of the link.
     pub is_link_busy: bool,
     /// `is_link_busy` holds for the receiving direction.

@@ -41,6 +41,7 @@ impl PeerCore {
     /// Each announcement is a message to every neighbor, so small changes are held back.
     pub(super) fn update_host_state(&mut self, now: BootTime, host: HostState) {
         self.host = host;
+        self.update_tier(now);
         let local = self.view().local().clone();
         // In the space that is kept for repair, one chunk can decide who pulls or evicts.
         let reference_bytes = match accepts_uploads(host.used_bytes, host.capacity_bytes) {
@@ -55,7 +56,6 @@ impl PeerCore {
                 != PeerClass::from_usage(local.used_bytes, local.capacity_bytes)
             || host.is_link_busy != local.link_busy
             || host.is_downlink_busy != local.downlink_busy
-            || host.min_hourly_uptime_percent != local.min_hourly_uptime_percent
             || host.capacity_bytes.abs_diff(local.capacity_bytes) > tolerance
             || host.used_bytes.abs_diff(local.used_bytes)
                 > if is_usage_due { 0 } else { tolerance };
@@ -67,7 +67,6 @@ impl PeerCore {
             local.contact.address = host.address;
             local.used_bytes = host.used_bytes;
             local.capacity_bytes = host.capacity_bytes;
-            local.min_hourly_uptime_percent = host.min_hourly_uptime_percent;
             local.link_busy = host.is_link_busy;
             local.downlink_busy = host.is_downlink_busy;
         });

@@ -10,6 +10,7 @@ mod lifecycle;
 mod procedures;
 mod requests;
 mod status;
+mod tier;
 mod voters;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -49,6 +50,8 @@ pub struct PeerCore {
     /// The last time at which neighbors were told the used space.
     usage_announced_at: BootTime,
     started_at: BootTime,
+    /// The last time at which the histories of the near neighbors showed habits.
+    habits_detected_at: Option<BootTime>,
     /// The chunks on disk, those that are marked or being deleted included.
     inventory: BTreeMap<SegmentId, ChunkBitmap>,
     active_pulls: BTreeSet<ChunkId>,
@@ -70,10 +73,11 @@ impl PeerCore {
     /// Starts from the durable chunks and the stored metadata of each segment.
     pub fn new(
         now: BootTime,
-        config: CoreConfig,
+        mut config: CoreConfig,
         inventory: BTreeMap<SegmentId, ChunkBitmap>,
         metadata: BTreeMap<SegmentId, Vec<u8>>,
     ) -> Self {
+        config.uptime.update_peer(&mut config.ring.local, false);
         let ring = Ring::new(now, config.ring);
         let local = ring.view().local().clone();
         let mut core = Self {
@@ -95,12 +99,13 @@ impl PeerCore {
                 address: local.contact.address,
                 used_bytes: local.used_bytes,
                 capacity_bytes: local.capacity_bytes,
-                min_hourly_uptime_percent: local.min_hourly_uptime_percent,
+                uptime: config.uptime,
                 is_link_busy: local.link_busy,
                 is_downlink_busy: local.downlink_busy,
             },
             usage_announced_at: now,
             started_at: now,
+            habits_detected_at: None,
             inventory,
             active_pulls: BTreeSet::new(),
             active_upload_count: 0,
@@ -381,6 +386,7 @@ impl PeerCore {
             RingEvent::StabilityChanged(is_stable) => {
                 let neighbor_count = self.view().count_neighbors();
                 tracing::info!(is_stable, neighbor_count, "stability of the ring view changed");
+                self.update_tier(now);
             }
             RingEvent::LocalChanged => self.handle_local_change(),
             RingEvent::Changed(_) | RingEvent::Suspected => {}

@@ -5,7 +5,7 @@ use std::time::Duration;
 use heronfs_proto::replica::DropPlan;
 use heronfs_proto::{BootTime, ChunkBitmap, Contact, MAX_COPIES, MIN_COPIES, PeerId};
 
-use super::rank::{PeerClass, Ranking, get_free_bytes};
+use super::rank::{PeerClass, RankPurpose, compute_penalty, get_free_bytes};
 use super::{Context, Replica, Schedule};
 use crate::counts::CopyCounts;
 
@@ -148,14 +148,14 @@ fn select_receivable(context: &Context<'_>) -> ChunkBitmap {
 /// Returns the holders, those with the best claim to keep their copies first.
 fn rank_holders<'a>(context: &Context<'a>) -> Vec<Replica<'a>> {
     let census = &context.census;
-    let mut ranking = Ranking::new(context.segment.key);
+    let mut ranking = context.create_ranking(RankPurpose::Keep);
     for holder in census.list_holders() {
         let is_partial = holder.state.held != census.known;
         // The return that causes a surplus can also make a guest, whose flag arrives later.
         let is_guest =
             holder.state.flags.is_guest || !context.swarm.contains(holder.peer.peer_id());
         let criteria = [holder.peer.retiring, is_guest, holder.is_offering(), is_partial];
-        ranking.add_keeper(holder.peer, super::rank::compute_tier(criteria));
+        ranking.add_keeper(holder.peer, compute_penalty(criteria));
     }
     let find_holder =
         |peer_id| census.list_holders().find(|holder| holder.peer.peer_id() == peer_id);

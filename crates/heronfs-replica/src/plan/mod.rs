@@ -15,7 +15,7 @@ use crate::backoff::Deadline;
 use crate::counts::CopyCounts;
 use crate::gossip::Subscriber;
 use crate::segment::Segment;
-use rank::PeerClass;
+use rank::{PeerClass, RankPurpose, Ranking};
 
 /// One peer's part in a segment.
 #[derive(Clone, Copy)]
@@ -121,7 +121,11 @@ pub(crate) struct Context<'a> {
     pub census: Census<'a>,
 }
 
-impl Context<'_> {
+impl<'a> Context<'a> {
+    fn create_ranking(&self, purpose: RankPurpose) -> Ranking<'a> {
+        Ranking::new(self.segment.key, purpose, self.swarm.list_members().map(|peer| &**peer))
+    }
+
     fn get_target_copies(&self) -> u8 {
         self.config.parameters.target_copies
     }

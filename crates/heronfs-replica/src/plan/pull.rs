@@ -6,7 +6,7 @@ use heronfs_proto::ring::PeerInfo;
 use heronfs_proto::transfer::TrafficClass;
 use heronfs_proto::{BootTime, ChunkBitmap, MIN_COPIES};
 
-use super::rank::{PeerClass, Ranking, compute_rendezvous_hash};
+use super::rank::{PeerClass, RankPurpose, Ranking, compute_rendezvous_hash};
 use super::{Context, Schedule, drop, fill};
 use crate::ReplicaConfig;
 use crate::counts::CopyCounts;
@@ -292,9 +292,9 @@ impl Planner<'_> {
 
 impl<'a> Planner<'a> {
     fn rank_candidates(&self, deficit: ChunkBitmap) -> Ranking<'a> {
-        let Context { now, census, segment, view, swarm, subscriber, .. } = self.context;
+        let Context { now, census, view, swarm, subscriber, .. } = self.context;
         let segment_bytes = self.context.estimate_segment_bytes();
-        let mut ranking = Ranking::new(segment.key);
+        let mut ranking = self.context.create_ranking(RankPurpose::Pull);
         for peer in swarm.list_members() {
             let peer_id = peer.peer_id();
             let state = census.get_state(peer_id);

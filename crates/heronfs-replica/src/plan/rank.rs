@@ -1,14 +1,15 @@
 //! The order in which peers receive and keep the copies of a segment.
 
 use heronfs_proto::ring::PeerInfo;
-use heronfs_proto::{CHUNKS_PER_SEGMENT, ChunkSize, Contact, PeerId, RingKey};
+use heronfs_proto::{AvailabilityTier, CHUNKS_PER_SEGMENT, ChunkSize, Contact, PeerId, RingKey};
 use heronfs_ring::SWARM_PEERS_PER_SIDE;
 
-/// A peer with this uptime in every hour is stable: it was on for most of the recent nights. A
-/// higher value concentrates copies on the few peers that were lucky (`journal/replica-policies.md`).
-pub const STABLE_UPTIME_PERCENT: u8 = 55;
-/// Stable peers come first until this many hold a copy, so that the loss of one needs no repair.
-const STABLE_COPY_COUNT: usize = 4;
+/// The availability tier ranks peers until this many copies are on the best one in the swarm, so that
+/// the loss of one needs no repair. The other copies go anywhere, which spreads the load of readers.
+pub const BEST_TIER_COPY_COUNT: usize = 4;
+/// A peer's tier earns it a segment only while it uses less than element `i` of its capacity, where `i`
+/// copies are already on that or better tiers. So later files still get their first copies there.
+const TIER_SPACE_PERCENTS: [u64; BEST_TIER_COPY_COUNT] = [PULL_LIMIT_PERCENT, 78, 68, 55];
 /// A peer pulls only below this share of its capacity, unless a chunk is below the minimum.
 const PULL_LIMIT_PERCENT: u64 = 85;
 /// Above this share of its capacity a peer offers its copies and refuses uploads. The rest is kept
@@ -51,9 +52,9 @@ pub fn accepts_uploads(used_bytes: u64, capacity_bytes: u64) -> bool {
     PeerClass::from_usage(used_bytes, capacity_bytes) < PeerClass::AboveOfferLimit
 }
 
-/// Combines disadvantages, the most significant first, into a tier. Lower is better.
-pub(crate) fn compute_tier(criteria: impl IntoIterator<Item = bool>) -> u8 {
-    criteria.into_iter().fold(0, |tier, is_worse| tier << 1 | u8::from(is_worse))
+/// Combines disadvantages, the most significant first, into a penalty. Lower is better.
+pub(crate) fn compute_penalty(criteria: impl IntoIterator<Item = bool>) -> u8 {
+    criteria.into_iter().fold(0, |penalty, is_worse| penalty << 1 | u8::from(is_worse))
 }
 
 /// The facts about a peer whose change requires new decisions.
@@ -100,27 +101,50 @@ impl From<&PeerInfo> for PeerClass {
     }
 }
 
-/// Yields candidates best first: by tier, then by the copies already on their host and in their
-/// zone, then by link load, uptime and score. Each one that it yields counts as a holder.
-pub(crate) struct Ranking<'a> {
+/// What the candidates of a [`Ranking`] are chosen for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RankPurpose {
+    /// To receive a new segment from a writer.
+    Upload,
+    /// To pull a copy, which storm control slows to its floor on a busy downlink.
+    Pull,
+    /// To keep a copy.
+    Keep,
+}
+
+/// Yields candidates best first: by their penalty, the copies already on their host and in their
+/// zone, their availability tier, their link load and a score. Each one that it yields counts as a holder.
+pub struct Ranking<'a> {
     key: RingKey,
+    purpose: RankPurpose,
     candidates: Vec<Candidate<'a>>,
-    stable_count: usize,
+    /// The best and the worst availability tier in the swarm.
+    tier_range: (AvailabilityTier, AvailabilityTier),
+    /// Element `i` counts the copies on the tier with index `i` or a better one.
+    tier_copy_counts: [usize; AvailabilityTier::ALL.len()],
 }
 
 struct Candidate<'a> {
     peer: &'a PeerInfo,
-    tier: u8,
+    penalty: u8,
     host_copy_count: u8,
     zone_copy_count: u8,
-    /// 1 if only the uplink is busy, which delays no pull, and 2 if the downlink is.
-    link_load: u8,
     score: u64,
 }
 
 impl<'a> Ranking<'a> {
-    pub fn new(key: RingKey) -> Self {
-        Self { key, candidates: Vec::new(), stable_count: 0 }
+    /// Starts without candidates. `members` are the swarm of `key`.
+    pub fn new(
+        key: RingKey,
+        purpose: RankPurpose,
+        members: impl IntoIterator<Item = &'a PeerInfo>,
+    ) -> Self {
+        let tier_range = (members.into_iter().map(PeerInfo::get_availability_tier)).fold(
+            (AvailabilityTier::MOSTLY_OFF, AvailabilityTier::ALWAYS_ON),
+            |(best, worst), tier| (best.min(tier), worst.max(tier)),
+        );
+        let tier_copy_counts = Default::default();
+        Self { key, purpose, candidates: Vec::new(), tier_range, tier_copy_counts }
     }
 
     /// Adds a peer that may receive `segment_bytes`. Its chance grows with its free space and with
@@ -139,8 +163,8 @@ impl<'a> Ranking<'a> {
         let used_bytes = peer.used_bytes.saturating_add(if is_holder { 0 } else { segment_bytes });
         let causes_move = !accepts_uploads(used_bytes, peer.capacity_bytes);
         let lacks_space = free_bytes < segment_bytes;
-        let tier =
-            compute_tier([causes_move, free_bytes == 0, !is_holder, lacks_space, !is_preferred]);
+        let penalty =
+            compute_penalty([causes_move, free_bytes == 0, !is_holder, lacks_space, !is_preferred]);
         let capacity_bytes = peer.capacity_bytes.max(1) as f64;
         let free_share = (1.0 - peer.used_bytes as f64 / capacity_bytes).max(f64::EPSILON);
         let weight = position_weight * capacity_bytes * free_share.powi(FREE_SHARE_EXPONENT);
@@ -148,30 +172,55 @@ impl<'a> Ranking<'a> {
         let uniform = (hash >> 11) as f64 / (1u64 << 53) as f64;
         // The bits of non-negative floats have the same order as their values.
         let score = ((-uniform).ln_1p().abs() / weight).to_bits();
-        self.push(peer, tier, u8::from(peer.link_busy) + u8::from(peer.downlink_busy), score);
+        self.push(peer, penalty, score);
     }
 
     /// Adds a holder that may keep its copy. Only facts that change rarely affect its rank, so
     /// that the holders agree on which one drops.
-    pub fn add_keeper(&mut self, peer: &'a PeerInfo, tier: u8) {
-        self.push(peer, tier, 0, compute_rendezvous_hash(self.key, peer.peer_id()));
+    pub fn add_keeper(&mut self, peer: &'a PeerInfo, penalty: u8) {
+        self.push(peer, penalty, compute_rendezvous_hash(self.key, peer.peer_id()));
     }
 
-    fn push(&mut self, peer: &'a PeerInfo, tier: u8, link_load: u8, score: u64) {
+    fn push(&mut self, peer: &'a PeerInfo, penalty: u8, score: u64) {
         let (host_copy_count, zone_copy_count) = (0, 0);
-        self.candidates.push(Candidate {
-            peer,
-            tier,
-            host_copy_count,
-            zone_copy_count,
-            link_load,
-            score,
-        });
+        self.candidates.push(Candidate { peer, penalty, host_copy_count, zone_copy_count, score });
+    }
+
+    /// Returns whether the availability tier still ranks the candidates.
+    pub(crate) fn needs_best_tier(&self) -> bool {
+        self.tier_copy_counts[self.tier_range.0.get_index()] < BEST_TIER_COPY_COUNT
+    }
+
+    /// Returns the tier by which `peer` ranks for the next copy.
+    pub(crate) fn get_effective_tier(&self, peer: &PeerInfo) -> AvailabilityTier {
+        let tier = peer.get_availability_tier();
+        let copy_count = self.tier_copy_counts[tier.get_index()].min(BEST_TIER_COPY_COUNT - 1);
+        let has_space = self.purpose == RankPurpose::Keep
+            || peer.used_bytes
+                < compute_share(peer.capacity_bytes, TIER_SPACE_PERCENTS[copy_count]);
+        if self.needs_best_tier() && has_space { tier } else { self.tier_range.1 }
+    }
+
+    fn get_sort_key(&self, candidate: &Candidate<'_>) -> impl Ord + use<> {
+        let Candidate { peer, penalty, host_copy_count, zone_copy_count, score } = *candidate;
+        // Whatever its tier, a zone gets two copies or half of them, so its loss leaves the others.
+        let copy_count = self.tier_copy_counts[AvailabilityTier::ALL.len() - 1] + 1;
+        let zone_excess = (usize::from(zone_copy_count) + 1).saturating_sub(2.max(copy_count / 2));
+        // A second copy in a zone, or a worse tier, costs less than a pull at the floor of storm control.
+        let is_throttled = self.purpose == RankPurpose::Pull && peer.downlink_busy;
+        let link_load = match self.purpose {
+            RankPurpose::Keep => 0,
+            _ => u8::from(peer.link_busy) + u8::from(peer.downlink_busy),
+        };
+        let zone_and_link = (zone_copy_count.saturating_sub(1), link_load, zone_copy_count);
+        let tier = self.get_effective_tier(peer);
+        (penalty, host_copy_count, zone_excess, is_throttled, tier, zone_and_link, score)
     }
 
     /// Counts an existing copy against the candidates added so far.
     pub fn count_copy(&mut self, holder: &PeerInfo) {
-        self.stable_count += usize::from(holder.min_hourly_uptime_percent >= STABLE_UPTIME_PERCENT);
+        let tier_index = holder.get_availability_tier().get_index();
+        self.tier_copy_counts[tier_index..].iter_mut().for_each(|count| *count += 1);
         for candidate in &mut self.candidates {
             let is_same_host = candidate.peer.host_id == holder.host_id;
             let is_same_zone = !holder.zone.is_empty() && candidate.peer.zone == holder.zone;
@@ -187,16 +236,8 @@ impl<'a> Iterator for Ranking<'a> {
     type Item = &'a PeerInfo;
 
     fn next(&mut self) -> Option<Self::Item> {
-        let needs_stable = self.stable_count < STABLE_COPY_COUNT;
-        let (position, _) = self.candidates.iter().enumerate().min_by_key(|(_, candidate)| {
-            let Candidate { peer, tier, host_copy_count, zone_copy_count, link_load, score } =
-                candidate;
-            let is_unstable =
-                needs_stable && peer.min_hourly_uptime_percent < STABLE_UPTIME_PERCENT;
-            // A second copy in a zone costs less than a transfer at the floor of storm control.
-            let zone_and_link = (zone_copy_count.saturating_sub(1), link_load, zone_copy_count);
-            (tier, host_copy_count, zone_and_link, is_unstable, score)
-        })?;
+        let positions = 0..self.candidates.len();
+        let position = positions.min_by_key(|&it| self.get_sort_key(&self.candidates[it]))?;
         let peer = self.candidates.swap_remove(position).peer;
         self.count_copy(peer);
         Some(peer)
@@ -216,11 +257,11 @@ fn compute_position_weight(position: usize) -> f64 {
 pub fn rank_for_placement<'a>(
     key: RingKey,
     chunk_size: ChunkSize,
-    members: impl IntoIterator<Item = (&'a PeerInfo, bool)>,
+    members: impl Iterator<Item = (&'a PeerInfo, bool)> + Clone,
 ) -> impl Iterator<Item = Contact> {
-    let mut ranking = Ranking::new(key);
+    let mut ranking = Ranking::new(key, RankPurpose::Upload, members.clone().map(|(peer, _)| peer));
     let segment_bytes = u64::from(CHUNKS_PER_SEGMENT) * chunk_size.bytes();
-    for (position, (peer, is_preferred)) in members.into_iter().enumerate() {
+    for (position, (peer, is_preferred)) in members.enumerate() {
         if PeerClass::from(peer) < PeerClass::AboveOfferLimit {
             let weight = compute_position_weight(position);
             ranking.add_receiver(peer, segment_bytes, is_preferred, false, weight);

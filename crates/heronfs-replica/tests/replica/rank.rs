@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use heronfs_proto::AvailabilityTier;
 use heronfs_proto::ring::PeerInfo;
 
 use crate::cluster::*;
@@ -35,13 +36,55 @@ fn copies_spread_evenly_over_two_zones_of_one_host() {
 }
 
 #[test]
-fn four_copies_go_to_stable_peers_and_the_others_anywhere() {
+fn four_copies_go_to_the_best_tier_and_the_others_anywhere() {
+    for tiers in AvailabilityTier::ALL.windows(2) {
+        let placements = place_segments(|index, info| {
+            info.availability_tier = Some(tiers[usize::from(index >= 5)]);
+            // The uploads themselves can keep the links of the best tier busy.
+            (info.link_busy, info.downlink_busy) = (index < 2, index < 2);
+        });
+        let best_counts: Vec<_> = placements.iter().map(|it| count_below(it, 5)).collect();
+        assert_eq!(best_counts.iter().min(), Some(&4));
+        assert!(best_counts.iter().sum::<usize>() < 9 * 500 / 2);
+    }
+}
+
+#[test]
+fn next_tiers_get_all_other_copies_if_the_best_has_too_few_peers() {
     let placements = place_segments(|index, info| {
-        info.min_hourly_uptime_percent = if index < 5 { 100 } else { 20 }
+        info.availability_tier = Some(AvailabilityTier::ALL[(index / 2).min(4)]);
     });
-    let stable_counts: Vec<_> = placements.iter().map(|holders| count_below(holders, 5)).collect();
-    assert_eq!(stable_counts.iter().min(), Some(&4));
-    assert!(stable_counts.iter().sum::<usize>() < 9 * 500 / 2);
+    assert!(placements.iter().all(|holders| count_below(holders, 6) == 6));
+}
+
+#[test]
+fn best_tier_gets_four_copies_in_two_zones_and_three_in_one() {
+    for (server_zones, expected_count) in [([0, 0, 0, 0, 1], 4), ([0; 5], 3)] {
+        let placements = place_segments(|index, info| {
+            info.zone = server_zones.get(index).unwrap_or(&index).to_string();
+            if index < 5 {
+                info.availability_tier = Some(AvailabilityTier::ALWAYS_ON);
+            }
+        });
+        assert!(placements.iter().all(|holders| count_below(holders, 5) == expected_count));
+        assert!(placements.iter().all(|holders| count_below(&holders[..3], 4) < 3));
+    }
+}
+
+#[test]
+fn best_tier_keeps_its_last_space_for_the_first_copies_of_later_segments() {
+    for (used_percent, expected_count) in [(50, 4), (60, 3), (70, 2), (80, 1), (86, 0)] {
+        let placements = place_segments(|index, info| {
+            info.capacity_bytes = 100 << 40;
+            if index < 5 {
+                info.availability_tier = Some(AvailabilityTier::ALWAYS_ON);
+                info.used_bytes = used_percent << 40;
+            }
+        });
+        let best_counts = placements.iter().map(|holders| count_below(holders, 5));
+        assert_eq!(best_counts.clone().min(), Some(expected_count));
+        assert!(best_counts.sum::<usize>() < 500 * expected_count + 10);
+    }
 }
 
 #[test]

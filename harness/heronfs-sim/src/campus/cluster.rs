@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use heronfs_check::figures::{Histogram, Sample};
+use heronfs_peer::uptime::UptimeRating;
 use heronfs_proto::{ChunkSize, Incarnation, MIN_COPIES, VolumeId};
 use heronfs_replica::{Policy, ReplicaConfig};
 use heronfs_ring::{NEAR_NEIGHBORS_PER_SIDE, PeerInfo};
@@ -11,6 +12,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::census::Census;
 use super::dataset::Dataset;
+use super::habits::assign_tiers;
 use super::index_load::IndexLoad;
 use super::options::{CampusOptions, PolicyName, Schedule};
 use super::probes::{VOLUME_NAMES, create_volumes};
@@ -56,11 +58,11 @@ pub struct Campus {
 
 impl Campus {
     /// Places the data, starts the peers and lets the ring form.
-    /// `get_min_hourly_uptime_percent` gives the uptime that each peer had when the data was written.
+    /// `get_rating` gives the rating that each peer had when the data was written.
     pub fn start(
         options: &CampusOptions,
         mut config: SimulationConfig,
-        get_min_hourly_uptime_percent: impl Fn(HostId) -> u8,
+        get_rating: impl Fn(HostId) -> UptimeRating,
     ) -> Self {
         config.parameters.target_copies = options.copies;
         config.hardware = Profile {
@@ -85,27 +87,17 @@ impl Campus {
         let stored_bytes =
             dataset.count_chunks() * ChunkSize::DEFAULT.bytes() * u64::from(options.copies);
         let add_peer = |index| {
-            let settings = build_settings(
-                options,
-                stored_bytes,
-                index,
-                get_min_hourly_uptime_percent(HostId(index)),
-            );
+            let settings = build_settings(options, stored_bytes, index, get_rating(HostId(index)));
             let host_id = simulation.add_peer(settings.clone());
-            let PeerSettings { zone, capacity_bytes, min_hourly_uptime_percent, .. } = settings;
+            let PeerSettings { zone, capacity_bytes, .. } = settings;
             let info = PeerInfo::new(simulation.get_contact(host_id), Incarnation(0));
-            PeerInfo {
-                zone,
-                capacity_bytes,
-                min_hourly_uptime_percent,
-                host_id: index as u64,
-                ..info
-            }
+            PeerInfo { zone, capacity_bytes, host_id: index as u64, ..info }
         };
         let mut peers: Vec<_> = (0..peer_count).map(add_peer).collect();
         peers.sort_by_key(PeerInfo::peer_id);
         store_neighbors(&mut simulation, &peers);
         let ring_order: Vec<_> = peers.iter().map(|peer| HostId(peer.host_id as usize)).collect();
+        assign_tiers(&mut peers, &Vec::from_iter(ring_order.iter().copied().map(get_rating)));
         dataset.place_copies(&mut simulation, peers, options.copies);
 
         simulation.data_plane.files = dataset.list_blobs();
@@ -139,6 +131,17 @@ impl Campus {
         campus.index_load = IndexLoad::default();
         campus.chunk_seconds = Histogram::default();
         campus
+    }
+
+    /// Replaces the rating of every peer.
+    pub fn set_ratings(&mut self, get_rating: impl Fn(HostId) -> UptimeRating) {
+        // A peer looks for habits at each report of its host, so the second sees the others' new ratings.
+        for _ in 0..2 {
+            for host_id in self.simulation.list_peers() {
+                self.simulation.update_settings(host_id, |it| it.uptime = get_rating(host_id));
+            }
+            self.advance_to(self.simulation.now() + STEP);
+        }
     }
 
     pub fn count_peers(&self) -> usize {
@@ -280,11 +283,13 @@ fn build_settings(
     options: &CampusOptions,
     stored_bytes: u64,
     index: usize,
-    min_hourly_uptime_percent: u8,
+    uptime: UptimeRating,
 ) -> PeerSettings {
     let mean_bytes = stored_bytes as f64 / f64::from(options.peers);
     // Each building has all three sizes, unless the number of buildings is a multiple of 3.
-    let capacity_bytes = if options.uneven_disks {
+    let capacity_bytes = if let Some(gigabytes) = options.capacity_gb {
+        f64::from(gigabytes) * 1e9
+    } else if options.uneven_disks {
         mean_bytes / 0.5 * [4.0, 2.0, 1.0][index % 3] * 3.0 / 7.0
     } else {
         (mean_bytes * 4.0).max(MIN_CAPACITY_BYTES)
@@ -293,7 +298,7 @@ fn build_settings(
     PeerSettings {
         zone: zone.unwrap_or_default(),
         capacity_bytes: capacity_bytes as u64,
-        min_hourly_uptime_percent,
+        uptime,
         busy_flags: [false; 2],
     }
 }

@@ -8,29 +8,27 @@ use heronfs_check::figures::Report;
 use rand::seq::IteratorRandom;
 
 use super::cluster::Campus;
+use super::habits::rate_nights;
 use super::options::{CampusOptions, DayOptions};
 use super::probes::Probes;
 use crate::{HostId, SimulationConfig};
 
 /// A laptop is present, and then absent, for a time in this range.
 const PHASE_DURATION: Range<Duration> = Duration::from_secs(120)..Duration::from_secs(480);
-const LAPTOP_UPTIME_PERCENT: u8 = 20;
 const HOUR: Duration = Duration::from_secs(3600);
 
 /// The data was written before any uptime was known, so it starts on laptops too. If it was
-/// known, each chunk would have 4 copies on stable peers, and nothing would ever be repaired.
+/// known, each chunk would have 4 copies on the best tier, and nothing would ever be repaired.
 pub fn run_day(options: &CampusOptions, day: &DayOptions, seed: u64) -> Report {
-    let mut campus = Campus::start(options, SimulationConfig::new(seed), |_| 100);
+    let mut campus = Campus::start(options, SimulationConfig::new(seed), |_| Default::default());
     let laptop_count = (day.share * f64::from(options.peers)) as usize;
     let laptop_ids =
         (0..campus.count_peers()).map(HostId).sample(campus.simulation.random(), laptop_count);
     campus.start_jobs(options, &laptop_ids);
     let start_time = campus.simulation.now();
     let mut schedule = BTreeSet::new();
+    campus.set_ratings(|host_id| rate_nights(|| laptop_ids.contains(&host_id)));
     for host_id in laptop_ids {
-        campus.simulation.update_settings(host_id, |settings| {
-            settings.min_hourly_uptime_percent = LAPTOP_UPTIME_PERCENT
-        });
         schedule.insert((
             start_time + campus.simulation.draw_duration(Duration::ZERO..PHASE_DURATION.end),
             host_id,

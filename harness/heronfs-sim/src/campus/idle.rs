@@ -15,7 +15,7 @@ const MAX_GOSSIP_BYTES_PER_SECOND: f64 = 10_000.0;
 
 pub fn run_idle(options: &CampusOptions, seed: u64) -> Report {
     let config = SimulationConfig { counts_message_bytes: true, ..SimulationConfig::new(seed) };
-    let mut campus = Campus::start(options, config, |_| 100);
+    let mut campus = Campus::start(options, config, |_| Default::default());
     campus.start_jobs(options, &[]);
     campus.advance_to(campus.simulation.now() + SETTLE_DURATION);
     let before = campus.simulation.counters();

@@ -47,7 +47,7 @@ impl IndexLoad {
 
 /// Makes every blob dead at once, and runs for `duration` or until every chunk is reclaimed.
 pub fn run_deletion(options: &CampusOptions, duration: Duration, seed: u64) -> Report {
-    let mut campus = Campus::start(options, SimulationConfig::new(seed), |_| 100);
+    let mut campus = Campus::start(options, SimulationConfig::new(seed), |_| Default::default());
     let count_chunks = |campus: &Campus| -> u64 {
         (0..campus.count_peers()).map(|it| campus.simulation.count_stored_chunks(HostId(it))).sum()
     };

@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use heronfs_check::figures::Report;
+use heronfs_peer::uptime::UptimeRating;
 use heronfs_proto::ChunkSize;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::cluster::{Campus, draw_schedule};
+use super::habits::{RATED_NIGHT_COUNT, rate_nights};
 use super::options::{CampusOptions, Departures, NightOptions};
 use super::probes::Probes;
 use super::readers::START_SPREAD;
@@ -20,7 +22,6 @@ const SETTLE_TIMEOUT: Duration = Duration::from_secs(300);
 /// Repair may move 1.6 TB for every 60 TB of files.
 const MAX_REPAIR_SHARE: f64 = 1.6 / 60.0;
 const MAX_PULLS_PER_MISSING_COPY: f64 = 1.05;
-const HISTORY_NIGHT_COUNT: u32 = 7;
 
 /// Returns the chance that a peer is off on an ordinary night.
 fn get_absence_probability(night: &NightOptions, host_id: HostId) -> f64 {
@@ -33,19 +34,24 @@ fn get_absence_probability(night: &NightOptions, host_id: HostId) -> f64 {
     }
 }
 
-/// Returns the uptime that each peer measured over the past week.
-fn draw_uptime_percents(
+/// Returns the rating that each peer has earned. Only the last week draws from `random`, whose later
+/// values select the departures of a seed.
+fn draw_ratings(
     night: &NightOptions,
     peer_count: usize,
     random: &mut ChaCha8Rng,
-) -> Vec<u8> {
-    let draw_min_hourly_uptime_percent = |index| {
-        let probability = get_absence_probability(night, HostId(index));
-        let up_count =
-            (0..HISTORY_NIGHT_COUNT).filter(|_| !random.random_bool(probability)).count();
-        (up_count as u32 * 100 / HISTORY_NIGHT_COUNT) as u8
+) -> Vec<UptimeRating> {
+    let mut earlier_random = random.clone();
+    earlier_random.set_stream(1);
+    let draw_rating = |index| {
+        let (probability, mut night_count) = (get_absence_probability(night, HostId(index)), 0);
+        rate_nights(|| {
+            night_count += 1;
+            let is_last_week = night_count + 7 > RATED_NIGHT_COUNT;
+            if is_last_week { &mut *random } else { &mut earlier_random }.random_bool(probability)
+        })
     };
-    (0..peer_count).map(draw_min_hourly_uptime_percent).collect()
+    (0..peer_count).map(draw_rating).collect()
 }
 
 fn select_departures(
@@ -72,10 +78,10 @@ fn select_departures(
 
 pub fn run_night(options: &CampusOptions, night: &NightOptions, seed: u64) -> Report {
     let mut random = ChaCha8Rng::seed_from_u64(!seed);
-    let uptime_percents = draw_uptime_percents(night, options.peers as usize, &mut random);
+    let ratings = draw_ratings(night, options.peers as usize, &mut random);
     let mut host_ids = select_departures(options, night, &mut random);
     let mut campus =
-        Campus::start(options, SimulationConfig::new(seed), |host_id| uptime_percents[host_id.0]);
+        Campus::start(options, SimulationConfig::new(seed), |host_id| ratings[host_id.0]);
     let window = match night.departures {
         Departures::Building => Duration::ZERO,
         _ => Duration::from_secs(night.window_seconds),

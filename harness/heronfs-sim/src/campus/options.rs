@@ -57,6 +57,9 @@ pub struct CampusOptions {
     /// Sizes the disks 4:2:1 and half full in all, instead of equal and a quarter full.
     #[arg(long)]
     pub uneven_disks: bool,
+    /// Gives every peer this capacity, instead of four times the mean of the stored bytes.
+    #[arg(long, conflicts_with = "uneven_disks")]
+    pub capacity_gb: Option<u32>,
     /// The number of copies written.
     #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u8).range(3..=6))]
     pub copies: u8,
@@ -151,12 +154,8 @@ pub struct OutageOptions {
     /// Replaces the duration of the shutdown, or of the return after a power cut.
     #[arg(long)]
     pub window_seconds: Option<u64>,
-    /// Writes the data and creates the volumes before any peer has an uptime history.
-    #[arg(long)]
-    pub day_one: bool,
-    /// The share of the peers that are always on.
-    #[arg(long, default_value_t = 0.35, value_parser = parse_share)]
-    pub always_on_share: f64,
+    #[command(flatten)]
+    pub habits: HabitOptions,
     /// The number of volumes.
     #[arg(long, default_value_t = 200)]
     pub volumes: usize,
@@ -169,6 +168,31 @@ pub struct OutageOptions {
     /// Starts the absent peers within 10 minutes afterwards, as on a Monday morning.
     #[arg(long)]
     pub with_return: bool,
+}
+
+#[derive(Debug, Args)]
+pub struct HabitOptions {
+    /// Writes the data and creates the volumes before any peer has an uptime history.
+    #[arg(long)]
+    pub day_one: bool,
+    /// The share of the peers that are always on.
+    #[arg(long, default_value_t = 0.35, value_parser = parse_share)]
+    pub always_on_share: f64,
+    /// When those peers get the setting `always-on`.
+    #[arg(long, value_enum, default_value_t = Hints::Early)]
+    pub hints: Hints,
+    /// The share of the other peers that get it too.
+    #[arg(long, default_value_t = 0.0, value_parser = parse_share)]
+    pub wrong_hint_share: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Hints {
+    /// Before the data is written.
+    Early,
+    /// After the data is written, as in an upgraded cluster.
+    Late,
+    Never,
 }
 
 fn parse_share(text: &str) -> anyhow::Result<f64> {

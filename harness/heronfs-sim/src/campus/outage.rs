@@ -8,7 +8,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::cluster::{Campus, draw_schedule};
-use super::habits::{Habit, PeerClass, Period};
+use super::habits::{Habit, PeerClass, Period, Population};
 use super::options::{CampusOptions, Outage, OutageOptions, Schedule};
 use super::risk::{estimate_lost_majorities, estimate_unavailable_files, estimate_window_risk};
 use super::volumes::Volumes;
@@ -83,7 +83,11 @@ pub fn run_outage(options: &CampusOptions, outage: &OutageOptions, seed: u64) ->
     let options = &CampusOptions { buildings, ..options.clone() };
     let (config, mut random) = (SimulationConfig::new(seed), ChaCha8Rng::seed_from_u64(!seed));
     let habits = draw_habits(options, outage, config.seed_peer_count, &mut random);
-    let (mut campus, volumes) = start_campus(options, outage, config, &habits);
+    let population = Population::new(&outage.habits, habits, &mut ChaCha8Rng::seed_from_u64(seed));
+    let habits = &population.habits;
+    let mut campus = Campus::start(options, config, |id| population.get_initial_rating(id.0));
+    let volumes = Volumes::start(&mut campus, outage.volumes);
+    campus.set_ratings(|host_id| population.get_rating(host_id.0));
     let mut report = Report::default();
     campus.advance_to(campus.simulation.now() + Duration::from_secs(outage.idle_seconds));
     report.add_figure("idle_pull_tb", campus.count_pulled_bytes() as f64 / 1e12);
@@ -101,7 +105,7 @@ pub fn run_outage(options: &CampusOptions, outage: &OutageOptions, seed: u64) ->
     let window_seconds = outage.window_seconds.unwrap_or(outage.kind.get_default_window_seconds());
     let window = Duration::from_secs(window_seconds);
     if outage.kind == Outage::PowerCut {
-        run_power_cut(&mut campus, &habits, window, &mut random);
+        run_power_cut(&mut campus, habits, window, &mut random);
     } else {
         let mut host_ids = campus.simulation.list_peers();
         host_ids.retain(|&host_id| random.random_bool(get_off_probability(host_id)));
@@ -158,33 +162,11 @@ fn draw_habits(
         let class = match outage.kind {
             _ if index < seed_peer_count => PeerClass::Seed,
             Outage::RandomNight => PeerClass::Random,
-            _ => PeerClass::draw(outage.always_on_share, random),
+            _ => PeerClass::draw(outage.habits.always_on_share, random),
         };
-        Habit::draw(class, outage.always_on_share, random)
+        Habit::draw(class, outage.habits.always_on_share, random)
     };
     (0..options.peers as usize).map(draw_habit).collect()
-}
-
-/// Writes the data and creates the volumes. Afterwards every peer has its history.
-fn start_campus(
-    options: &CampusOptions,
-    outage: &OutageOptions,
-    config: SimulationConfig,
-    habits: &[Habit],
-) -> (Campus, Volumes) {
-    let empty_history = Habit::create_empty_history();
-    let mut campus = Campus::start(options, config, |HostId(index)| {
-        if outage.day_one { &empty_history } else { &habits[index].history }
-            .get_min_hourly_uptime_percent()
-    });
-    let volumes = Volumes::start(&mut campus, outage.volumes);
-    for (host_id, habit) in (0..).map(HostId).zip(habits) {
-        let min_hourly_uptime_percent = habit.history.get_min_hourly_uptime_percent();
-        campus.simulation.update_settings(host_id, |settings| {
-            settings.min_hourly_uptime_percent = min_hourly_uptime_percent
-        });
-    }
-    (campus, volumes)
 }
 
 /// Powers every peer off, and runs until half of `window`, in which those without an automatic

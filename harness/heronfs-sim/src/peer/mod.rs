@@ -64,12 +64,7 @@ impl Simulation {
         }
         tracing::info!(time = ?self.now, host = host_id.0, "start");
         let HostState {
-            used_bytes,
-            capacity_bytes,
-            min_hourly_uptime_percent,
-            is_link_busy,
-            is_downlink_busy,
-            ..
+            used_bytes, capacity_bytes, uptime, is_link_busy, is_downlink_busy, ..
         } = self.measure_host(host_id);
         let host = &mut self.hosts[host_id.0];
         let content = &host.disk.content;
@@ -79,7 +74,6 @@ impl Simulation {
             retiring: content.is_retiring,
             used_bytes,
             capacity_bytes,
-            min_hourly_uptime_percent,
             link_busy: is_link_busy,
             downlink_busy: is_downlink_busy,
             ..PeerInfo::new(host.contact, Incarnation(self.random.random()))
@@ -93,6 +87,7 @@ impl Simulation {
         let config = CoreConfig {
             ring,
             replica,
+            uptime,
             leave_timeout: self.config.leave_timeout,
             has_index_database: content.index.exists(),
             // A simulated wipe keeps the peer ID, so no peer is new, and none is a substitute.
@@ -167,7 +162,7 @@ impl Simulation {
             } else {
                 host.settings.capacity_bytes
             },
-            min_hourly_uptime_percent: host.settings.min_hourly_uptime_percent,
+            uptime: host.settings.uptime,
             is_link_busy: host.settings.busy_flags[0],
             is_downlink_busy: host.settings.busy_flags[1],
         }
