@@ -33,7 +33,7 @@ fn build_content(sequence: u64) -> Content {
         hashes: vec![Hash([1; 32])],
     };
     Content {
-        blobs: vec![BlobManifest { chunk_hashes, length: 100 }],
+        blobs: vec![BlobManifest { chunk_hashes, length: 100, striping: Default::default() }],
         etag: Some("e".into()),
         ..Content::default()
     }
@@ -87,7 +87,7 @@ pub fn list_index_requests() -> Vec<IndexRequest> {
         Mutation::SetRetention(std::time::Duration::from_secs(100)),
     ];
     let queries = [
-        Query::Open { path: file(), version: None, range: 1..99 },
+        Query::build_open(file(), None, 1..99),
         Query::GetChunkHashes { blob_id: build_blob_id(1), chunk_range: 0..2 },
         Query::List {
             directory: VolumePath::ROOT,

@@ -123,8 +123,8 @@ async fn splice_reuses_a_base_only_if_its_copies_are_confirmed() {
     stored.set_splice(splice);
     let entry = client.commit(&path, stored, WriteOptions::default()).await.unwrap();
     assert_eq!(
-        (entry.blobs[0], entry.blobs[1].length, entry.blake3),
-        (base.blobs[0], 65_538, None)
+        (&entry.blobs[0], entry.blobs[1].length, entry.blake3),
+        (&base.blobs[0], 65_538, None)
     );
     for source in ["holders", "cache"] {
         assert!(read_file(&client, &path).await == content, "from the {source}");

@@ -57,7 +57,8 @@ impl Volume {
         let commits = blob_ids.into_iter().map(|blob_id| {
             let chunk_hashes =
                 ChunkHashes { blob_id, first_chunk_index: 0, hashes: vec![Hash([1; 32])] };
-            let blobs = vec![BlobManifest { chunk_hashes, length: 4096 }];
+            let blobs =
+                vec![BlobManifest { chunk_hashes, length: 4096, striping: Default::default() }];
             Ok(Mutation::Commit {
                 destination: build_file_path(blob_id.sequence)?.into(),
                 content: Content { blobs, blake3: Some(Hash([2; 32])), ..Content::default() },
@@ -111,7 +112,7 @@ fn main() -> Result<()> {
         let commit_time = start.elapsed() / (file_count - previous_count);
         previous_count = file_count;
         let open_time = volume.time_queries(|index| {
-            Ok(Query::Open { path: build_file_path(index * 97)?, version: None, range: 0..1 })
+            Ok(Query::build_open(build_file_path(index * 97)?, None, 0..1))
         })?;
         let page_time = volume.time_queries(|index| {
             let (name_prefix, start_after) =

@@ -229,7 +229,7 @@ impl WritableState<'_> {
             MAX_BLOBS_PER_VERSION as u64,
         )?;
         let mut extents = Vec::new();
-        for &BlobManifest { ref chunk_hashes, length } in &content.blobs {
+        for &BlobManifest { ref chunk_hashes, length, ref striping } in &content.blobs {
             let blob_id = chunk_hashes.blob_id;
             let pending = self.store_chunk_hashes(owner, chunk_hashes)?;
             let is_complete =
@@ -237,6 +237,10 @@ impl WritableState<'_> {
             check_argument(
                 is_complete,
                 "the number of chunk hashes does not match the blob's length",
+            )?;
+            check_argument(
+                striping.is_valid(pending.hash_count),
+                "the striping does not match the blob's length",
             )?;
             self.end_upload(blob_id, pending.deadline)?;
             if length == 0 {
@@ -246,7 +250,7 @@ impl WritableState<'_> {
             self.put(keys::blob(blob_id), &BlobRecord::Live { length, reference_count: 1 })?;
             self.header.usage.stored_bytes += length;
             self.release_quota_reservation(blob_id, length)?;
-            extents.push(BlobExtent { blob_id, length });
+            extents.push(BlobExtent { blob_id, length, striping: striping.clone() });
         }
         Ok(extents)
     }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use heronfs_proto::index::{BlobSlice, Entry, EntryKind};
+use heronfs_proto::index::{BlobSlice, Entry, EntryKind, Layout};
 use heronfs_proto::{BLOCK_BYTES, BlobId, BlockRestriction, Capability};
 use serde::{Deserialize, Serialize};
 
@@ -45,7 +45,7 @@ impl BlockReferences {
     }
 }
 
-/// Returns the blocks that contain a byte of `slice`.
+/// Returns the blocks that contain a byte of the stored `slice`.
 pub(crate) fn get_block_range(slice: &BlobSlice) -> Range<u32> {
     const BLOCK_LENGTH: u64 = BLOCK_BYTES as u64;
     let end = (slice.offset + slice.length).div_ceil(BLOCK_LENGTH);
@@ -62,6 +62,14 @@ impl<T: Table> State<T> {
         let (_, reference_count) = self.get_live_blob(blob_id)?;
         Ok((references.file_count as u64 == reference_count)
             .then(|| BlockRestriction { blob_id, block_ranges: references.list_used_ranges() }))
+    }
+
+    /// Returns all the slices of `layout`, with their offsets in the stored order of their blobs.
+    pub fn list_stored_slices(&self, layout: &Layout) -> Result<Vec<BlobSlice>, StorageError> {
+        let volume =
+            self.get_volume().or(Err(StorageError::Inconsistent("the root group has a file")))?;
+        let slices = layout.iter_stored_slices(volume.chunk_size, 0..u64::MAX);
+        Ok(slices.map(|(_, slice)| slice).collect())
     }
 
     /// Returns the unsigned capability to read `entry`.
@@ -83,8 +91,10 @@ impl WritableState<'_> {
         entry: &Entry,
         increment: i64,
     ) -> Result<(), StorageError> {
-        let EntryKind::SplicedFile { slices } = &entry.kind else { return Ok(()) };
-        let mut slices = slices.clone();
+        if !matches!(entry.kind, EntryKind::SplicedFile { .. }) {
+            return Ok(());
+        }
+        let mut slices = self.list_stored_slices(&Layout::from_entry(entry))?;
         slices.sort_unstable_by_key(|slice| slice.blob_index);
         for blob_slices in slices.chunk_by(|left, right| left.blob_index == right.blob_index) {
             let key = keys::block_references(entry.blobs[blob_slices[0].blob_index].blob_id);

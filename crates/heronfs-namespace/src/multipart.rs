@@ -120,12 +120,12 @@ impl WritableState<'_> {
             self.release_part_blob(replaced)?;
         }
         let blob = self.commit_blobs(owner, content)?.pop();
-        if let Some(blob) = blob.filter(|_| self.rules >= ReplayRules::LEVEL_2) {
+        if let Some(blob) = blob.as_ref().filter(|_| self.rules >= ReplayRules::LEVEL_2) {
             self.add_part_bytes(blob)?;
         }
         let part = Part {
             number,
-            size: blob.map_or(0, |blob| blob.length),
+            size: blob.as_ref().map_or(0, |blob| blob.length),
             etag: content.etag.clone().unwrap_or_default(),
             created: self.header.wall_time,
         };

@@ -4,19 +4,19 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use heronfs_proto::index::{
-    EntryKind, IndexError, Layout, MAX_HASH_COUNT, MAX_PAGE_LENGTH, Opened, Query, Reply,
-    VersionId, VersionStatus,
+    EntryKind, IndexError, Layout, MAX_HASH_COUNT, MAX_PAGE_LENGTH, MAX_STRIPE_WIDTH, Opened,
+    Query, Reply, VersionId, VersionStatus,
 };
 use heronfs_proto::path::VolumePath;
-use heronfs_proto::{CHUNKS_PER_SEGMENT, Capability, Identity};
+use heronfs_proto::{CHUNKS_PER_SEGMENT, Capability, FeatureLevel, Identity};
 
 use crate::error::{Result, check_limit};
 use crate::keys;
 use crate::records::{Node, NodeStatus};
 use crate::state::{State, Table};
 
-/// `Open` returns the hashes of one segment, and this many more for each blob after the first, so
-/// that a file of many small parts does not need a query for each.
+/// `Open` returns the hashes of one segment or stripe group, and this many more for each blob after
+/// the first, so that a file of many small parts does not need a query for each.
 const HASHES_PER_FURTHER_BLOB: u32 = 4;
 
 pub(crate) fn get_version_status(node: &Node) -> VersionStatus {
@@ -35,8 +35,9 @@ impl<T: Table> State<T> {
             Query::Stat { path, version } => {
                 Reply::Entry(self.resolve_version(path, *version)?.entry)
             }
-            Query::Open { path, version, range } => {
-                Reply::Opened(self.open_version(path, *version, range)?)
+            Query::Open { path, version, range, reader_level } => {
+                let reader_level = reader_level.unwrap_or(FeatureLevel::LEVEL_2);
+                Reply::Opened(self.open_version(path, *version, range, reader_level)?)
             }
             Query::StatOrOpen(path) => self.stat_or_open(path)?,
             Query::GetChunkHashes { blob_id, chunk_range } => {
@@ -139,8 +140,10 @@ impl<T: Table> State<T> {
 
     fn stat_or_open(&self, path: &VolumePath) -> Result<Reply> {
         let entry = self.resolve_version(path, None)?.entry;
-        Ok(if entry.is_file() && entry.size <= self.get_volume()?.chunk_size.bytes() {
-            Reply::Opened(self.open_version(path, None, &(0..entry.size))?)
+        let is_small = entry.is_file() && entry.size <= self.get_volume()?.chunk_size.bytes();
+        let reader_level = FeatureLevel::LEVEL_2;
+        Ok(if is_small && entry.get_required_reader_level() <= reader_level {
+            Reply::Opened(self.open_version(path, None, &(0..entry.size), reader_level)?)
         } else {
             Reply::Entry(entry)
         })
@@ -151,6 +154,7 @@ impl<T: Table> State<T> {
         path: &VolumePath,
         version: Option<VersionId>,
         range: &Range<u64>,
+        reader_level: FeatureLevel,
     ) -> Result<Opened> {
         let node = self.resolve_version(path, version)?;
         match node.entry.kind {
@@ -158,17 +162,28 @@ impl<T: Table> State<T> {
             EntryKind::Directory => return Err(self.refuse(IndexError::IsADirectory, path)),
             EntryKind::Symlink { .. } => return Err(self.refuse(IndexError::IsASymlink, path)),
         }
-        let chunk_size = self.get_volume()?.chunk_size;
+        let required_level = node.entry.get_required_reader_level();
+        if reader_level < required_level {
+            return Err(IndexError::InvalidRequest(format!(
+                "the file is stored in a format of feature level {required_level}, but this client \
+                 supports level {reader_level}; upgrade the client to heronfs 0.3.0 or later"
+            ))
+            .into());
+        }
+        let (chunk_size, layout) = (self.get_volume()?.chunk_size, Layout::from_entry(&node.entry));
         let mut chunk_ranges = BTreeMap::<usize, Range<u32>>::new();
-        for (_, slice) in Layout::from_entry(&node.entry).iter_slices(range.clone()) {
+        let slices = layout.iter_stored_slices(chunk_size, range.clone());
+        for (_, slice) in slices.take(MAX_HASH_COUNT) {
             let start = (slice.offset / chunk_size.bytes()) as u32;
             let end = chunk_size.count_chunks(slice.offset + slice.length);
             let chunks = chunk_ranges.entry(slice.blob_index).or_insert(start..end);
             *chunks = chunks.start.min(start)..chunks.end.max(end);
         }
         let mut chunk_hashes = Vec::new();
+        let is_striped = |blob_index: &usize| node.entry.blobs[*blob_index].striping.is_striped();
+        let width = if chunk_ranges.keys().any(is_striped) { MAX_STRIPE_WIDTH } else { 1 };
         let further_blob_count = chunk_ranges.len().saturating_sub(1) as u32;
-        let mut remaining_count = (CHUNKS_PER_SEGMENT
+        let mut remaining_count = (width * CHUNKS_PER_SEGMENT
             + HASHES_PER_FURTHER_BLOB * further_blob_count)
             .min(MAX_HASH_COUNT as u32);
         for (blob_index, Range { start, end }) in chunk_ranges {

@@ -110,7 +110,7 @@ impl WritableState<'_> {
     }
 
     /// Records that the live blob `blob` is a part, for which no version is discarded yet.
-    pub fn add_part_bytes(&mut self, blob: BlobExtent) -> Result<()> {
+    pub fn add_part_bytes(&mut self, blob: &BlobExtent) -> Result<()> {
         self.put(keys::part_blob(blob.blob_id), &blob.length)?;
         self.put_count(keys::part_total(), self.get_part_bytes()? + blob.length)
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use heronfs_proto::PeerId;
 use heronfs_proto::index::{
-    BlobSlice, Content, Entry, EntryKind, MAX_SLICES_PER_VERSION, VersionId,
+    BlobSlice, Content, Entry, EntryKind, Layout, MAX_SLICES_PER_VERSION, VersionId,
 };
 use heronfs_proto::path::VolumePath;
 
@@ -41,11 +41,14 @@ impl WritableState<'_> {
             (base_blob_count..blobs.len()).all(|index| used.contains(&index)),
             "no slice uses a blob of the content",
         )?;
+        let stored_slices =
+            self.list_stored_slices(&Layout::from_slices(slices.to_vec(), &blobs))?;
         for &index in used.range(..base_blob_count) {
             if self.rules > ReplayRules::FORMAT_2
                 && let Some(restriction) = self.find_block_restriction(blobs[index].blob_id)?
             {
-                let mut blob_slices = slices.iter().filter(|slice| slice.blob_index == index);
+                let mut blob_slices =
+                    stored_slices.iter().filter(|slice| slice.blob_index == index);
                 let is_allowed =
                     blob_slices.all(|slice| restriction.allows_blocks(get_block_range(slice)));
                 check_argument(is_allowed, "a slice has bytes that no version uses any longer")?;
@@ -60,7 +63,7 @@ impl WritableState<'_> {
         let kind = EntryKind::SplicedFile { slices: slices.iter().map(renumber_slice).collect() };
         let entry = Entry {
             size: slices.iter().map(|slice| slice.length).sum(),
-            blobs: used.iter().map(|&index| blobs[index]).collect(),
+            blobs: used.iter().map(|&index| blobs[index].clone()).collect(),
             blake3: content.blake3,
             is_edit: content.is_edit,
             etag: content.etag.clone(),

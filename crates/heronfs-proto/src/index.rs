@@ -12,6 +12,7 @@ mod node;
 mod parts;
 mod query;
 mod slice;
+mod striping;
 
 pub use entry::*;
 pub use error::*;
@@ -24,6 +25,7 @@ pub use node::*;
 pub use query::*;
 use serde::{Deserialize, Serialize};
 pub use slice::*;
+pub use striping::*;
 
 use crate::path::Name;
 use crate::{Access, BlobId, Capability, CapabilityTerms, Hash, VolumeId};
@@ -134,7 +136,7 @@ pub struct HoldId {
     pub nonce: u64,
 }
 
-/// The hashes of consecutive chunks of a blob.
+/// The hashes of consecutive chunks of a blob, in their stored order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChunkHashes {
     /// The blob.

@@ -8,7 +8,7 @@ use futures::FutureExt;
 use heronfs_cache::CachedStream;
 use heronfs_exchange::{Extent, Locator};
 use heronfs_proto::index::BlobExtent;
-use heronfs_proto::{BLOCK_BYTES, CHUNKS_PER_SEGMENT, SegmentId};
+use heronfs_proto::{BLOCK_BYTES, ChunkId};
 
 use super::file::PinnedVersion;
 use crate::{Client, Result};
@@ -116,16 +116,14 @@ impl ExtentProducer {
     async fn push_next_extent(&mut self) -> Result<()> {
         let PinnedVersion { client, entry, layout, .. } = &*self.version;
         let chunk_size = client.parameters().chunk_size;
-        let segment_bytes = chunk_size.bytes() * u64::from(CHUNKS_PER_SEGMENT);
-        let (_, slice) =
-            layout.iter_slices(self.unpushed[0].clone()).next().expect("the range is in the file");
-        let BlobExtent { blob_id, length: blob_length } = entry.blobs[slice.blob_index];
+        let slice = layout.iter_stored_slices(chunk_size, self.unpushed[0].clone()).next();
+        let (_, slice) = slice.expect("the range is in the file");
+        let BlobExtent { blob_id, length: blob_length, .. } = entry.blobs[slice.blob_index];
 
-        let start = slice.offset;
-        let segment_index = start / segment_bytes;
-        let end = (start + slice.length).min((segment_index + 1) * segment_bytes);
+        let Range { start, end } = slice.get_byte_range();
         let chunks = (start / chunk_size.bytes()) as u32..chunk_size.count_chunks(end);
         let blocks = (start / BLOCK_LENGTH) as u32..end.div_ceil(BLOCK_LENGTH) as u32;
+        let segment_id = ChunkId { blob_id, index: chunks.start }.segment_id();
         let chunk_hashes = self.version.get_chunk_hashes(blob_id, chunks).await?;
 
         let position = self.unpushed[0].start;
@@ -138,7 +136,7 @@ impl ExtentProducer {
             remaining_bytes: end - start,
         });
         self.blocks.push_extent(Extent {
-            segment_id: SegmentId { blob_id, index: segment_index as u32 },
+            segment_id,
             blob_length,
             blocks,
             chunk_hashes,

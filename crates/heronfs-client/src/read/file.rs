@@ -286,8 +286,9 @@ impl PinnedVersion {
     pub fn get_cached_pieces(&self, range: Range<u64>) -> Option<Vec<Bytes>> {
         const BLOCK_LENGTH: u64 = BLOCK_BYTES as u64;
         let mut pieces = Vec::new();
-        for (_, slice) in self.layout.iter_slices(range) {
-            let (start, end) = (slice.offset, slice.offset + slice.length);
+        let chunk_size = self.client.parameters().chunk_size;
+        for (_, slice) in self.layout.iter_stored_slices(chunk_size, range) {
+            let Range { start, end } = slice.get_byte_range();
             let indexes = (start / BLOCK_LENGTH) as u32..end.div_ceil(BLOCK_LENGTH) as u32;
             let blob_id = self.entry.blobs[slice.blob_index].blob_id;
             let mut blocks = self.client.exchange().get_cached_blocks(blob_id, indexes)?;

@@ -162,7 +162,7 @@ impl Client {
         consistency: Consistency,
     ) -> Result<File> {
         let OpenOptions { version, range } = options.clone();
-        let query = Query::Open { path: path.path.clone(), version, range };
+        let query = Query::build_open(path.path.clone(), version, range);
         let requested_at = BootTime::now();
         let reply =
             self.call_index(&path.volume, IndexRequest::Query { query, consistency }).await?;

@@ -152,6 +152,7 @@ mod tests {
     const BLOB: BlobExtent = BlobExtent {
         blob_id: BlobId { volume_id: VolumeId(1), epoch: 0, sequence: 1 },
         length: 100,
+        striping: heronfs_proto::index::Striping::NONE,
     };
 
     /// Opens a version that consists of the whole blob, or of 80 of its bytes from `offset`.

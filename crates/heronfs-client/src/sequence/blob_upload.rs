@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use heronfs_proto::control::{Answer, CallError, Response, Subject};
 use heronfs_proto::index::{
-    BlobManifest, ChunkHashes, IndexError, IndexRequest, IndexResponse, MAX_HASH_COUNT,
+    BlobManifest, ChunkHashes, IndexError, IndexRequest, IndexResponse, MAX_HASH_COUNT, Striping,
     UPLOAD_KEEP_ALIVE_INTERVAL, UploadRequest,
 };
 use heronfs_proto::transfer::UploadFailure;
@@ -116,7 +116,7 @@ impl BlobUpload {
             allocation,
             timeout,
             calls: CallSet::new(router),
-            manifest: BlobManifest { chunk_hashes, length: 0 },
+            manifest: BlobManifest { chunk_hashes, length: 0, striping: Striping::default() },
             chunk_count: 0,
             is_input_complete: false,
             unplaced_chunks: BTreeSet::new(),

@@ -7,7 +7,7 @@ use std::time::Duration;
 use heronfs_proto::control::{
     Answer, CallError, MAX_CONFIRMED_SEGMENTS, Request, Response, Subject, Target,
 };
-use heronfs_proto::index::{Entry, Layout};
+use heronfs_proto::index::{BlobExtent, Entry, Layout};
 use heronfs_proto::{
     BlobId, BootTime, ChunkBitmap, ChunkId, ChunkSize, Contact, MIN_COPIES, PeerId, SegmentDigest,
     SegmentHashes, SegmentId,
@@ -44,7 +44,7 @@ pub struct SegmentCopies {
 /// The chunks to confirm, by segment.
 pub type Copies = BTreeMap<SegmentId, SegmentCopies>;
 
-/// Returns the chunks in the byte `ranges` of blobs, without holders.
+/// Returns the chunks in the stored byte `ranges` of blobs, without holders.
 pub fn list_chunks_in_ranges(
     chunk_size: ChunkSize,
     ranges: impl IntoIterator<Item = (BlobId, Range<u64>)>,
@@ -63,9 +63,17 @@ pub fn list_chunks_in_ranges(
 /// Returns the chunks that a read of the file `entry` needs, without holders. After an edit, those
 /// are not all the chunks of its blobs.
 pub(crate) fn list_file_chunks(chunk_size: ChunkSize, entry: &Entry) -> Copies {
-    let layout = Layout::from_entry(entry);
-    let ranges = layout.iter_slices(0..entry.size).map(|(_, slice)| {
-        (entry.blobs[slice.blob_index].blob_id, slice.offset..slice.offset + slice.length)
+    list_layout_chunks(chunk_size, &Layout::from_entry(entry), &entry.blobs)
+}
+
+/// Returns the chunks of `blobs` that `layout` uses, without holders.
+pub(crate) fn list_layout_chunks(
+    chunk_size: ChunkSize,
+    layout: &Layout,
+    blobs: &[BlobExtent],
+) -> Copies {
+    let ranges = (layout.iter_stored_slices(chunk_size, 0..u64::MAX)).filter_map(|(_, slice)| {
+        Some((blobs.get(slice.blob_index)?.blob_id, slice.get_byte_range()))
     });
     list_chunks_in_ranges(chunk_size, ranges)
 }

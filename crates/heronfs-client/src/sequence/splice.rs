@@ -8,8 +8,9 @@ use heronfs_proto::index::{
 };
 use heronfs_proto::{BLOCK_BYTES, ChunkSize, Hash};
 
+use super::Copies;
+use super::copy_check::list_layout_chunks;
 use super::splice_plan::SplicePlan;
-use super::{Copies, list_chunks_in_ranges};
 
 /// An edit of a file. Upload [`Self::upload_ranges`] in order, and pass the splice to
 /// [`crate::StoredContent::set_splice`] before the commit.
@@ -39,11 +40,8 @@ impl Splice {
         let blob_lengths = Vec::from_iter(base.blobs.iter().map(|blob| blob.length));
         let SplicePlan { slices, upload_ranges } =
             SplicePlan::new((&blob_lengths, &Layout::from_entry(base)), unchanged_ranges, length)?;
-        let reused_ranges = slices.iter().filter_map(|slice| {
-            let blob = base.blobs.get(slice.blob_index)?;
-            Some((blob.blob_id, slice.offset..slice.offset + slice.length))
-        });
-        let copies = list_chunks_in_ranges(chunk_size, reused_ranges);
+        let layout = Layout::from_slices(slices.clone(), &base.blobs);
+        let copies = list_layout_chunks(chunk_size, &layout, &base.blobs);
         let blake3 = base.blake3.filter(|_| upload_ranges.is_empty() && length == base.size);
         Some(Self { upload_ranges, copies, base: Some(base.version), slices, blake3 })
     }
@@ -57,7 +55,7 @@ impl Splice {
         length: u64,
     ) -> Option<Self> {
         let prefix = BlobSlice { blob_index: 0, offset: 0, length: uploaded_bytes };
-        let layout = Layout::from_slices(vec![prefix]);
+        let layout = Layout::from_slices(vec![prefix], &[]);
         let SplicePlan { mut slices, mut upload_ranges } =
             SplicePlan::new((&[uploaded_bytes], &layout), unchanged_ranges, length)?;
         let is_last_block_reused = (slices.iter())

@@ -147,13 +147,14 @@ mod tests {
     impl EditedFile {
         /// Commits an edit, checks the plan, and returns the number of uploaded bytes.
         fn commit_edit(&mut self, unchanged_ranges: &[Range<u64>], length: u64) -> u64 {
-            let layout = Layout::from_slices(self.slices.clone());
+            let layout = Layout::from_slices(self.slices.clone(), &[]);
             let plan = SplicePlan::new((&self.blob_lengths, &layout), unchanged_ranges, length)
                 .unwrap_or_else(|| SplicePlan::fill_gaps(&[], self.blob_lengths.len(), length));
             assert_no_block_has_overwritten_bytes(&plan, &layout, unchanged_ranges);
             let (mut ranges, mut uploaded_bytes) = (plan.upload_ranges.iter(), 0);
             let mut used_bytes = BTreeMap::<usize, u64>::new();
-            for (offset, slice) in Layout::from_slices(plan.slices.clone()).iter_slices(0..u64::MAX)
+            for (offset, slice) in
+                Layout::from_slices(plan.slices.clone(), &[]).iter_slices(0..u64::MAX)
             {
                 let range = offset..offset + slice.length;
                 if slice.blob_index == self.blob_lengths.len() {

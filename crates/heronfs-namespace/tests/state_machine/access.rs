@@ -32,7 +32,7 @@ fn each_identity_has_exactly_its_granted_access() {
         group.identity = build_identity(role, name);
         let path = parse_path("file");
         for query in [
-            Query::Open { path: path.clone(), version: None, range: 0..1 },
+            Query::build_open(path.clone(), None, 0..1),
             Query::ListVersions { path, is_recursive: false, start_after: None, limit: 1 },
             Query::Renew(entry.version),
             Query::GetChunkHashes { blob_id: entry.blobs[0].blob_id, chunk_range: 0..1 },

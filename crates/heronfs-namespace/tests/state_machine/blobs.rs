@@ -9,7 +9,7 @@ use heronfs_proto::{BlobId, VolumeId};
 use crate::fixture::*;
 
 fn open_range(group: &Group, range: std::ops::Range<u64>) -> Vec<ChunkHashes> {
-    match group.run_query(Query::Open { path: parse_path("file"), version: None, range }) {
+    match group.run_query(Query::build_open(parse_path("file"), None, range)) {
         Ok(Reply::Opened(opened)) => opened.chunk_hashes,
         other => panic!("expected a version, got {other:?}"),
     }
@@ -25,6 +25,7 @@ fn hashes_of_a_large_blob_are_appended_and_read_in_pages() {
     group.apply_request(append).unwrap();
     let commit_with = |range, chunk_count| {
         let manifest = BlobManifest {
+            striping: Striping::default(),
             chunk_hashes: build_chunk_hashes(blob_id, range),
             length: chunk_count * CHUNK_BYTES,
         };

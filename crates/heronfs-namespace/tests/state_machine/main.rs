@@ -15,4 +15,5 @@ mod quota;
 mod requests;
 mod splice;
 mod storage;
+mod striping;
 mod tree;

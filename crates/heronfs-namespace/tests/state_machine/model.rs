@@ -150,23 +150,31 @@ impl Model {
         if let Some(commit) = open_file.filter(|commit| commit.is_implicit) {
             self.implicit_writers.insert(path.clone(), commit.open_file_id);
         }
-        self.entries.insert(path, Some(blob));
         self.pending.remove(&blob.blob_id);
+        self.entries.insert(path, Some(blob));
         Ok(())
     }
 
     fn apply_mutation(&mut self, mutation: &Mutation) -> Result<(), Refusal> {
         match mutation {
             Mutation::Commit { destination, content, .. } => {
-                let BlobManifest { chunk_hashes, length } = &content.blobs[0];
+                let BlobManifest { chunk_hashes, length, .. } = &content.blobs[0];
                 self.put_file(
                     destination,
-                    BlobExtent { blob_id: chunk_hashes.blob_id, length: *length },
+                    BlobExtent {
+                        blob_id: chunk_hashes.blob_id,
+                        length: *length,
+                        striping: Default::default(),
+                    },
                 )?;
             }
             Mutation::Copy { source, destination, .. } => {
-                let blob =
-                    self.entries.get(source.as_str()).ok_or("NotFound")?.ok_or("IsADirectory")?;
+                let blob = self
+                    .entries
+                    .get(source.as_str())
+                    .ok_or("NotFound")?
+                    .clone()
+                    .ok_or("IsADirectory")?;
                 self.put_file(destination, blob)?;
             }
             Mutation::CreateDirectory { destination, .. } => {
@@ -236,7 +244,7 @@ impl Model {
                 && *key > *start_after
                 && (is_recursive || !relative.contains('/'))
             {
-                sorted.insert(key, (path.clone(), *blob));
+                sorted.insert(key, (path.clone(), blob.clone()));
             }
         }
         Ok(sorted.into_values().collect())
@@ -256,7 +264,7 @@ fn compare_listing(
     is_recursive: bool,
     limit: u32,
 ) {
-    let summarize = |item: ListedEntry| (item.path.to_string(), item.entry.blobs.first().copied());
+    let summarize = |item: ListedEntry| (item.path.to_string(), item.entry.blobs.first().cloned());
     let actual = group.list_entries(directory, name_prefix, start_after, is_recursive, limit);
     assert_eq!(
         actual

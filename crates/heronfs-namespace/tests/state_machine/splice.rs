@@ -67,7 +67,7 @@ fn open_returns_the_hashes_of_the_slices_in_its_range() {
     let (base, blob_id) = (group.put_file("file", 9 * CHUNK_BYTES).unwrap(), group.begin_upload());
     let slices = [(0, 0, 5), (0, 7 * CHUNK_BYTES, 5), (1, 0, 5), (0, 3 * CHUNK_BYTES, 5)];
     group.apply_mutation(build_splice(&base, build_content(blob_id, 5), &slices)).unwrap();
-    let query = Query::Open { path: parse_path("file"), version: None, range: 5..u64::MAX };
+    let query = Query::build_open(parse_path("file"), None, 5..u64::MAX);
     let Ok(Reply::Opened(opened)) = group.run_query(query) else { panic!("expected a file") };
     let expected =
         [build_chunk_hashes(base.blobs[0].blob_id, 3..8), build_chunk_hashes(blob_id, 0..1)];
@@ -90,7 +90,7 @@ pub fn keep_blocks(group: &mut Group, base: &Entry, indexes: &[u64]) -> Result<E
 
 /// Returns the blocks that an open and a renewal of `entry` permit.
 fn list_readable_blocks(group: &Group, entry: &Entry) -> Vec<u32> {
-    let open = Query::Open { path: parse_path("edited"), version: None, range: 0..1 };
+    let open = Query::build_open(parse_path("edited"), None, 0..1);
     let [opened, renewed] = [open, Query::Renew(entry.version)].map(|query| {
         let mut response =
             IndexResponse { sequence: 1, result: group.run_query(query), epochs: None };

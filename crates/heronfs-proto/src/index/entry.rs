@@ -8,9 +8,9 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
 
-use super::{BlobSlice, Metadata, NodeHistory};
+use super::{BlobSlice, Metadata, NodeHistory, Striping};
 use crate::codec::Since;
-use crate::{BlobId, Hash};
+use crate::{BlobId, FeatureLevel, Hash};
 
 /// Wall-clock time in nanoseconds since 1970. No safety property depends on it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -102,12 +102,15 @@ pub enum EntryKind {
 }
 
 /// A blob of a version, and its length.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BlobExtent {
     /// The blob.
     pub blob_id: BlobId,
     /// Its length in bytes; never 0.
     pub length: u64,
+    /// The order in which it stores its chunks.
+    #[serde(default, with = "Since::<3>")]
+    pub striping: Striping,
 }
 
 /// A version of a file, a directory or a symbolic link.
@@ -180,6 +183,13 @@ impl Entry {
     /// Returns when this version, or the first one that it has superseded, was committed.
     pub fn get_first_commit_time(&self) -> UnixTime {
         self.superseded_since.unwrap_or(self.created)
+    }
+
+    /// Returns the feature level that a client must support to read the content. An earlier one would
+    /// skip the fields that describe the blobs, and return wrong bytes.
+    pub fn get_required_reader_level(&self) -> FeatureLevel {
+        let is_striped = self.blobs.iter().any(|blob| blob.striping.is_striped());
+        if is_striped { FeatureLevel::LEVEL_3 } else { FeatureLevel::LEVEL_2 }
     }
 
     /// Returns whether this is a directory.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Attributes, BlobSlice, ChunkHashes, CommandId, DeletedVolume, Entry, LockId, LockMode,
-    LockSessionId, OpenFileCommit, VersionId, VolumeRecord,
+    LockSessionId, OpenFileCommit, Striping, VersionId, VolumeRecord,
 };
 use crate::codec::Since;
 use crate::path::{Name, VolumePath};
@@ -65,6 +65,9 @@ pub struct BlobManifest {
     pub chunk_hashes: ChunkHashes,
     /// The length of the blob. A blob of length 0 is released and omitted from the version.
     pub length: u64,
+    /// The order in which it stores its chunks.
+    #[serde(default, with = "Since::<3>")]
+    pub striping: Striping,
 }
 
 /// The content of a new version or of a part.

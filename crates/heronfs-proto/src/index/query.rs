@@ -12,7 +12,7 @@ use super::{
 };
 use crate::codec::Since;
 use crate::path::{Name, VolumePath};
-use crate::{Access, BlobId, Capability, Contact, SegmentId, VolumeId};
+use crate::{Access, BlobId, Capability, Contact, FeatureLevel, SegmentId, VolumeId};
 
 /// A read. Each variant names its [`super::Reply`]. A `limit` is clamped to
 /// 1..=[`super::MAX_PAGE_LENGTH`], and `start_after` is the [`Page::next`] of the previous page.
@@ -26,7 +26,14 @@ pub enum Query {
     /// `path` is the root directory.
     Stat { path: VolumePath, version: Option<VersionId> },
     /// `Opened`: selects a file as `Stat` does, with the hashes of the first chunks in the byte `range`.
-    Open { path: VolumePath, version: Option<VersionId>, range: Range<u64> },
+    /// It fails if `reader_level`, by default 2, is below [`Entry::get_required_reader_level`].
+    Open {
+        path: VolumePath,
+        version: Option<VersionId>,
+        range: Range<u64>,
+        #[serde(default)]
+        reader_level: Option<FeatureLevel>,
+    },
     /// `ChunkHashes`: up to [`super::MAX_HASH_COUNT`] hashes from the start of `chunk_range`.
     GetChunkHashes { blob_id: BlobId, chunk_range: Range<u32> },
     /// `Renewed`.
@@ -66,7 +73,7 @@ pub enum Query {
     /// Root group: `Revocations`.
     ListRevocations,
 
-    /// `Opened` for a file of at most one chunk, and `Entry` for anything else.
+    /// `Opened` for a file of at most one chunk that every release can read, and `Entry` for anything else.
     StatOrOpen(VolumePath),
     /// `PartBlobs`.
     ListPartBlobs { path: VolumePath, upload_id: MultipartId },
@@ -106,6 +113,11 @@ pub enum Query {
 }
 
 impl Query {
+    /// Builds an `Open` for a client of this release.
+    pub fn build_open(path: VolumePath, version: Option<VersionId>, range: Range<u64>) -> Self {
+        Self::Open { path, version, range, reader_level: Some(FeatureLevel::MAX) }
+    }
+
     /// Returns whether a peer deletes data because of the answer, which therefore has
     /// [`super::IndexResponse::epochs`].
     pub fn can_delete_data(&self) -> bool {

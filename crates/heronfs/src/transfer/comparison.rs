@@ -1,5 +1,6 @@
 //! Compares a local file with a version that has no whole-file hash.
 
+use std::collections::VecDeque;
 use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -7,9 +8,9 @@ use std::sync::Arc;
 
 use heronfs_client::{Client, Error, OpenOptions};
 use heronfs_proto::hash_tree::{hash_blocks, merge_hashes};
-use heronfs_proto::index::{BlobExtent, Entry, Layout, Query, Reply};
+use heronfs_proto::index::{Entry, Layout, MAX_STRIPE_WIDTH, Query, Reply};
 use heronfs_proto::path::RemotePath;
-use heronfs_proto::{CHUNKS_PER_SEGMENT, Hash};
+use heronfs_proto::{CHUNKS_PER_SEGMENT, ChunkId, Hash, SegmentId};
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
@@ -25,16 +26,21 @@ pub async fn compare_chunks(
     file: File,
 ) -> anyhow::Result<bool> {
     let (chunk_size, file) = (client.parameters().chunk_size, Arc::new(file));
-    for (file_offset, slice) in Vec::from_iter(Layout::from_entry(entry).iter_slices(0..entry.size))
-    {
-        let (blob, slice_end) = (entry.blobs[slice.blob_index], slice.offset + slice.length);
-        let mut hashes = Vec::new().into_iter();
+    let layout = Layout::from_entry(entry);
+    // The hashes of the most recent segments, which the chunks of a striped blob use in turn.
+    let mut segments = VecDeque::<(SegmentId, Vec<Hash>)>::new();
+    for (file_offset, slice) in layout.iter_stored_slices(chunk_size, 0..entry.size) {
+        let (blob, slice_end) = (&entry.blobs[slice.blob_index], slice.offset + slice.length);
         for index in (slice.offset / chunk_size.bytes()) as u32..chunk_size.count_chunks(slice_end)
         {
-            if hashes.len() == 0 {
-                hashes = fetch_chunk_hashes(client, path, blob, index).await?.into_iter();
+            let segment_id = ChunkId { blob_id: blob.blob_id, index }.segment_id();
+            if !segments.iter().any(|(id, _)| *id == segment_id) {
+                segments.truncate(MAX_STRIPE_WIDTH as usize);
+                segments
+                    .push_front((segment_id, fetch_chunk_hashes(client, path, segment_id).await?));
             }
-            let expected_hash = hashes.next();
+            let expected_hash = (segments.iter().find(|(id, _)| *id == segment_id))
+                .and_then(|(_, hashes)| hashes.get((index % CHUNKS_PER_SEGMENT) as usize).copied());
             let chunk_start = chunk_size.get_chunk_offset(index);
             let chunk = chunk_start..blob.length.min(chunk_start + chunk_size.bytes());
             let used = chunk.start.max(slice.offset)..chunk.end.min(slice_end);
@@ -61,10 +67,9 @@ pub async fn compare_chunks(
 async fn fetch_chunk_hashes(
     client: &Client,
     path: &RemotePath,
-    BlobExtent { blob_id, .. }: BlobExtent,
-    first_index: u32,
+    SegmentId { blob_id, index }: SegmentId,
 ) -> Result<Vec<Hash>, Error> {
-    let chunk_range = first_index..first_index + CHUNKS_PER_SEGMENT;
+    let chunk_range = index * CHUNKS_PER_SEGMENT..(index + 1) * CHUNKS_PER_SEGMENT;
     match client.query(&path.volume, Query::GetChunkHashes { blob_id, chunk_range }).await? {
         Reply::ChunkHashes(page) => Ok(page.hashes),
         other => Err(Error::from_unexpected_reply(other)),

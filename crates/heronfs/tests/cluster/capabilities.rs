@@ -73,7 +73,7 @@ impl BlockClient {
         self.runtime.block_on(async {
             let client = create_client(cluster, name);
             let RemotePath { volume, path } = path.parse().unwrap();
-            match client.query(&volume, Query::Open { path, version: None, range: 0..1 }).await {
+            match client.query(&volume, Query::build_open(path, None, 0..1)).await {
                 Ok(Reply::Opened(Opened { capability, .. })) => capability,
                 reply => panic!("expected an opened file, got {reply:?}"),
             }

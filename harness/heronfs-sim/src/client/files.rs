@@ -189,7 +189,7 @@ impl ClientIo {
 
     pub(super) async fn open_entry(&self, path: &RemotePath) -> Result<Option<Entry>> {
         let (started_at, call_time) = (self.now(), self.history.take_timestamp());
-        let query = Query::Open { path: path.path.clone(), version: None, range: 0..u64::MAX };
+        let query = Query::build_open(path.path.clone(), None, 0..u64::MAX);
         let opened = match self.query(&path.volume, query).await {
             Ok(Reply::Opened(opened)) => opened,
             Err(Error::Index(IndexError::NotFound(_))) => {
