@@ -1,17 +1,17 @@
-//! `put -r`: one listing finds what is already stored, and the rest is written in batches.
+//! `put -r`: a listing beside the walk finds what is already stored, and the rest is written in batches.
+
+mod local_walk;
+mod stored_entries;
 
 use std::cell::RefCell;
 use std::collections::HashMap;
-use std::ffi::OsStr;
-use std::io;
-use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
 use anyhow::{Context as _, anyhow, bail};
 use futures::channel::mpsc::{self, Receiver, Sender};
 use futures::executor::block_on;
-use futures::{SinkExt, Stream, StreamExt, TryStreamExt, stream};
+use futures::{SinkExt, Stream, StreamExt, stream};
 use heronfs_client::{
     Client, Error, PERMISSION_BITS, PutItem, PutSource, TreePath, WriteOptions, hash_file,
     read_attributes,
@@ -22,15 +22,20 @@ use heronfs_proto::index::{
     Attributes, Condition, Entry, EntryKind, IndexError, MAX_REQUEST_BYTES, Mutation, VersionId,
 };
 use heronfs_proto::path::{MAX_PATH_BYTES, RemotePath, VolumePath};
-use rustix::fs::{Dir, Mode, OFlags, fstat, open, readlinkat};
+use rustix::fs::{Mode, OFlags, fstat, open, readlinkat};
+use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
 
+use self::local_walk::LocalChildren;
+use self::stored_entries::{StoredEntries, build_listing_key};
 use super::comparison::{COMPARISON_PERMITS, compare_chunks};
 use super::{ItemOutcome, TransferSummary, has_identical_content};
 use crate::progress::TransferProgress;
 
 /// How far the directory walk may run ahead of the uploads, which gives the progress bar its total.
 const MAX_QUEUED_ITEMS: usize = 16_384;
+/// The walk waits for its writes after this many entries, which bounds the pending attribute updates.
+const ROUND_LENGTH: usize = 65_536;
 /// This many attribute updates fit in one request even with the longest paths.
 const ATTRIBUTE_BATCH_LENGTH: usize = MAX_REQUEST_BYTES / (2 * MAX_PATH_BYTES);
 /// The bound on stored files whose copies are confirmed at once. A lost file takes 3 s.
@@ -47,32 +52,61 @@ pub async fn upload_tree(
     let root = open(local, OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())
         .with_context(|| format!("cannot open {}", local.display()))?;
     let root_entry = create_root(client, remote, fstat(&root)?.st_mode).await?;
-    let listing = client.list(remote, true).map_ok(|listed| (listed.path, listed.entry));
-    let mut stored_entries: HashMap<_, _> = listing.try_collect().await?;
-    stored_entries.insert(remote.path.clone(), root_entry);
-    let planner = Planner {
+    let mut planner = Planner {
         local: local.to_owned(),
         remote: remote.clone(),
-        pending_paths: vec![TreePath {
-            root: Arc::new(root.into()),
-            relative_path: PathBuf::new(),
-        }],
-        stored_entries,
+        root: Some((
+            TreePath { root: Arc::new(root.into()), relative_path: PathBuf::new() },
+            root_entry,
+        )),
+        open_directories: Vec::new(),
+        stored_entries: StoredEntries::new(client.clone(), remote.clone()),
         attribute_updates: Vec::new(),
     };
-
     let progress = Arc::new(TransferProgress::start(client, Some(0)));
+    let (mut summary, mut created_directories) = (TransferSummary::default(), HashMap::new());
+    while !planner.is_finished() {
+        planner =
+            run_round(client, planner, &mut created_directories, &mut summary, &progress).await?;
+        let build_mutation = |AttributeUpdate { path, version, attributes }| {
+            let version = version.or_else(|| created_directories.remove(&path))?;
+            Some(Mutation::SetAttributes {
+                path,
+                condition: Condition::Version(version),
+                attributes,
+            })
+        };
+        let mutations =
+            Vec::from_iter(planner.attribute_updates.drain(..).filter_map(build_mutation));
+        for batch in mutations.chunks(ATTRIBUTE_BATCH_LENGTH) {
+            // An update fails only if its entry was replaced or removed.
+            client.mutate_batch(&remote.volume, batch.to_vec()).await?;
+        }
+    }
+    Ok(summary)
+}
+
+/// Stores the next [`ROUND_LENGTH`] entries of the walk, and waits for all of them.
+async fn run_round(
+    client: &Client,
+    mut planner: Planner,
+    created_directories: &mut HashMap<VolumePath, VersionId>,
+    summary: &mut TransferSummary,
+    progress: &Arc<TransferProgress>,
+) -> anyhow::Result<Planner> {
     let (item_sender, items) = mpsc::channel(MAX_QUEUED_ITEMS);
     let (identical_sender, identical_files) = mpsc::channel(MAX_QUEUED_ITEMS);
     let (outcome_sender, outcomes) = mpsc::channel(MAX_QUEUED_ITEMS);
     let file_updates = RefCell::default();
     let confirmed =
-        confirm_files(client, identical_files, item_sender.clone(), &file_updates, &progress);
+        confirm_files(client, identical_files, item_sender.clone(), &file_updates, progress);
     let walk = spawn_blocking({
-        let progress = Arc::downgrade(&progress);
-        move || planner.walk_tree(item_sender, identical_sender, outcome_sender, &progress)
+        let progress = Arc::downgrade(progress);
+        move || {
+            planner.plan_round(item_sender, identical_sender, outcome_sender, &progress)?;
+            anyhow::Ok(planner)
+        }
     });
-    let mut created_directories = HashMap::new();
     let written = client.put_batch(items).map(|(path, result)| {
         let entry = result.with_context(|| format!("cannot store {path}"))?;
         if entry.is_directory() {
@@ -80,19 +114,10 @@ pub async fn upload_tree(
         }
         Ok(ItemOutcome::from_entry(&entry))
     });
-    let results = stream::select(written, stream::select(outcomes, confirmed));
-    let summary = TransferSummary::collect(results).await?;
-    let build_mutation = |AttributeUpdate { path, version, attributes }| {
-        let version = version.or_else(|| created_directories.get(&path).copied())?;
-        Some(Mutation::SetAttributes { path, condition: Condition::Version(version), attributes })
-    };
-    let updates = walk.await??.into_iter().chain(file_updates.take());
-    let mutations = Vec::from_iter(updates.filter_map(build_mutation));
-    for batch in mutations.chunks(ATTRIBUTE_BATCH_LENGTH) {
-        // An update fails only if its entry was replaced or removed.
-        client.mutate_batch(&remote.volume, batch.to_vec()).await?;
-    }
-    Ok(summary)
+    summary.add_all(stream::select(written, stream::select(outcomes, confirmed))).await?;
+    let mut planner = walk.await??;
+    planner.attribute_updates.append(&mut file_updates.take());
+    Ok(planner)
 }
 
 /// Creates the directory `remote` with the permissions of `local_mode`. An existing one only loses
@@ -211,70 +236,95 @@ struct AttributeUpdate {
     attributes: Attributes,
 }
 
+/// An error of the listing, which ends the walk.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot list {0}")]
+struct ListingFailure(RemotePath);
+
 struct Planner {
     local: PathBuf,
     remote: RemotePath,
+    /// The root and its remote entry, until the walk starts.
+    root: Option<(TreePath, Entry)>,
     /// The stack of the depth-first walk.
-    pending_paths: Vec<TreePath>,
-    stored_entries: HashMap<VolumePath, Entry>,
-    /// These are applied last, because a write changes the time of its directory.
+    open_directories: Vec<(LocalChildren, AttributeUpdate)>,
+    stored_entries: StoredEntries,
+    /// These are applied after their round, because a write changes the time of its directory.
     attribute_updates: Vec<AttributeUpdate>,
 }
 
 impl Planner {
-    /// Sends each entry to one of the channels, and returns the attribute updates.
-    fn walk_tree(
-        mut self,
+    fn is_finished(&self) -> bool {
+        self.root.is_none() && self.open_directories.is_empty()
+    }
+
+    /// Returns the next entry of the walk, and queues the updates of the directories that it leaves.
+    fn take_next_path(&mut self) -> Option<TreePath> {
+        loop {
+            if let Some(path) = self.open_directories.last_mut()?.0.next() {
+                return Some(path);
+            }
+            self.attribute_updates.extend(self.open_directories.pop().map(|(_, update)| update));
+        }
+    }
+
+    /// Sends each entry of a round to one of the channels.
+    fn plan_round(
+        &mut self,
         mut items: Sender<PutItem>,
         mut identical_files: Sender<Confirmation>,
         mut outcomes: Sender<anyhow::Result<ItemOutcome>>,
         progress: &Weak<TransferProgress>,
-    ) -> anyhow::Result<Vec<AttributeUpdate>> {
-        while let Some(local) = self.pending_paths.pop() {
-            let plan = self.plan_item(&local).with_context(|| {
-                format!("cannot store {}", self.local.join(&local.relative_path).display())
-            });
-            match plan {
+    ) -> anyhow::Result<()> {
+        for _ in 0..ROUND_LENGTH {
+            let (local, root_entry) = match self.root.take() {
+                Some((root, entry)) => (Some(root), Some(entry)),
+                None => (self.take_next_path(), None),
+            };
+            let Some(local) = local else { break };
+            match self.plan_item(&local, root_entry) {
                 Ok(Plan::Write(item, bytes)) => {
                     progress.upgrade().inspect(|progress| progress.add_total_bytes(bytes));
                     block_on(items.feed(item))?;
                 }
                 Ok(Plan::Confirm(confirmation)) => block_on(identical_files.feed(*confirmation))?,
                 Ok(Plan::Keep(outcome)) => block_on(outcomes.feed(Ok(outcome)))?,
-                Err(error) => block_on(outcomes.feed(Err(error)))?,
+                Err(error) if error.is::<ListingFailure>() => return Err(error),
+                Err(error) => {
+                    let path = self.local.join(&local.relative_path);
+                    let error = error.context(format!("cannot store {}", path.display()));
+                    block_on(outcomes.feed(Err(error)))?
+                }
             }
         }
-        Ok(self.attribute_updates)
-    }
-
-    /// Adds the entries of `directory` to the walk.
-    fn push_children(&mut self, directory: &TreePath) -> io::Result<()> {
-        let first_index = self.pending_paths.len();
-        for entry in Dir::new(directory.open(OFlags::DIRECTORY)?)? {
-            let entry = entry?;
-            let name = OsStr::from_bytes(entry.file_name().to_bytes());
-            if name != "." && name != ".." {
-                let relative_path = directory.relative_path.join(name);
-                self.pending_paths.push(TreePath { root: directory.root.clone(), relative_path });
-            }
-        }
-        self.pending_paths[first_index..].reverse();
         Ok(())
     }
 
-    fn plan_item(&mut self, local: &TreePath) -> anyhow::Result<Plan> {
-        let relative_path = &local.relative_path;
-        let path = self.remote.join(relative_path.to_str().context("its name is not UTF-8")?)?;
-        let stored = self.stored_entries.remove(&path.path);
+    fn plan_item(&mut self, local: &TreePath, root_entry: Option<Entry>) -> anyhow::Result<Plan> {
+        let relative_path = local.relative_path.to_str().context("its name is not UTF-8")?;
+        let path = self.remote.join(relative_path)?;
         let descriptor = local.open(OFlags::PATH)?;
         let metadata = descriptor.metadata()?;
+        let stored = match root_entry {
+            None => {
+                let key = build_listing_key(relative_path, metadata.is_dir());
+                let result = Handle::current().block_on(self.stored_entries.find_entry(&key));
+                result.with_context(|| ListingFailure(self.remote.clone()))?
+            }
+            entry => entry,
+        };
         let mut attributes = read_attributes(&metadata);
         let (source, bytes) = if metadata.is_dir() {
-            self.push_children(local)?;
+            let children = LocalChildren::read(local)?;
             // `create_root` has set the mode of the root.
             attributes.mode.take_if(|_| path == self.remote);
             let version = stored.filter(Entry::is_directory).map(|entry| entry.version);
-            self.queue_update(&path, version, &attributes);
+            let update = AttributeUpdate {
+                path: path.path.clone(),
+                version,
+                attributes: attributes.clone(),
+            };
+            self.open_directories.push((children, update));
             if version.is_some() {
                 return Ok(Plan::Keep(ItemOutcome::Directory));
             }
@@ -306,15 +356,5 @@ impl Planner {
         };
         let options = WriteOptions { attributes, ..WriteOptions::default() };
         Ok(Plan::Write(PutItem { path, source, options }, bytes))
-    }
-
-    fn queue_update(
-        &mut self,
-        path: &RemotePath,
-        version: Option<VersionId>,
-        attributes: &Attributes,
-    ) {
-        let (path, attributes) = (path.path.clone(), attributes.clone());
-        self.attribute_updates.push(AttributeUpdate { path, version, attributes });
     }
 }

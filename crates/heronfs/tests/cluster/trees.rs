@@ -245,3 +245,24 @@ fn get_and_undelete_restrict_a_private_directory_before_they_fill_it() {
     drop(restoration);
     assert_eq!(paths.map(get_mode), expected_modes);
 }
+
+#[test]
+fn repeated_upload_finds_stored_files_between_pages_of_other_entries() {
+    let cluster = TestCluster::start(3);
+    let (whole, part) = (cluster.get_local_path("whole"), cluster.get_local_path("part"));
+    // A directory sorts as if its name ended with "/", so between "a.txt" and "a0".
+    let names = ["a.txt", "a/0", "a/é", "a0", "b/500", "b/x/y", "c"];
+    for name in names {
+        write_file(&whole.join(name), name.as_bytes());
+        write_file(&part.join(name), name.as_bytes());
+    }
+    for index in 0..SMALL_FILE_COUNT {
+        write_file(&whole.join(format!("a/{index}_")), b"");
+        write_file(&whole.join(format!("b/{index}_")), b"");
+    }
+    let file_count = names.len() + 2 * SMALL_FILE_COUNT;
+    assert_eq!(transfer_tree(&cluster, ["put", "whole", "/data/tree"]), (file_count, 0));
+    assert_eq!(transfer_tree(&cluster, ["put", "whole", "/data/tree"]), (0, file_count));
+    write_file(&part.join("b/new"), b"new");
+    assert_eq!(transfer_tree(&cluster, ["put", "part", "/data/tree"]), (1, names.len()));
+}
