@@ -34,7 +34,7 @@ export function renderZones(peers, isCurrent) {
 export function renderPeerTable(peers, isCurrent) {
   const words = getElement("peer-search").value.toLowerCase().split(/\s+/);
   const listNames = (peer) =>
-    [peer.address, peer.zone, isCurrent ? peer.state : "unknown", peer.version, peer.credential_name];
+    [peer.host, peer.address, peer.zone, isCurrent ? peer.state : "unknown", peer.tier, peer.version, peer.credential_name];
   const hasProblem = (peer) => peer.state === "unreachable" || isOnline(peer) && peer.warnings.length > 0;
   const matches = peers.filter((peer) => {
     const text = [...listNames(peer), peer.warnings].join(" ").toLowerCase();

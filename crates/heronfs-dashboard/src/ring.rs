@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 
 use heronfs_client::RingCrawl;
-use heronfs_proto::admin::{COPY_HISTOGRAM_BUCKETS, PeerCounters, PeerStatus};
+use heronfs_proto::admin::{COPY_HISTOGRAM_BUCKETS, PeerCounters, PeerStatus, PeerSummary};
 use heronfs_proto::{Contact, Incarnation, MIN_COPIES, PeerId};
 use serde::{Serialize, Serializer};
 
@@ -40,6 +40,8 @@ struct PeerRow {
     position: f32,
     address: SocketAddr,
     zone: String,
+    host: String,
+    tier: &'static str,
     state: &'static str,
     /// `None` if the peer has never answered.
     #[serde(flatten)]
@@ -99,17 +101,17 @@ impl RingReport {
                 self.loss_count += u64::from(answer.may_have_lost_copies(&previous));
                 has_upload |= answer.counters.uploaded_bytes > previous.counters.uploaded_bytes;
             }
-            let row = PeerRow::new(contact, &status.summary.zone, Some(status), Some(answer), now);
+            let row = PeerRow::new(contact, Some(&status.summary), Some(status), Some(answer), now);
             self.peers.insert(contact.peer_id, row);
         }
 
         self.loss_count += previous_rows.values().filter(|row| row.is_online).count() as u64;
         self.silent_peers = crawl.unreachable_peers.iter().copied().collect();
-        let zones = crawl.get_peer_zones();
+        let summaries = crawl.get_summaries();
         for &contact in &self.silent_peers {
             let answer = previous_rows.remove(&contact.peer_id).and_then(|row| row.answer);
-            let zone = zones.get(&contact.peer_id).copied().unwrap_or_default();
-            let row = PeerRow::new(contact, zone, None, answer, now);
+            let summary = summaries.get(&contact.peer_id).copied();
+            let row = PeerRow::new(contact, summary, None, answer, now);
             self.peers.insert(contact.peer_id, row);
         }
         for (peer_id, row) in previous_rows {
@@ -149,7 +151,7 @@ impl RingReport {
 impl PeerRow {
     fn new(
         contact: Contact,
-        zone: &str,
+        summary: Option<&PeerSummary>,
         status: Option<&PeerStatus>,
         answer: Option<PeerAnswer>,
         now: f64,
@@ -157,7 +159,9 @@ impl PeerRow {
         Self {
             position: contact.peer_id.ring_key().0 as f32 / u64::MAX as f32,
             address: contact.address,
-            zone: zone.to_owned(),
+            zone: summary.map(|it| it.zone.clone()).unwrap_or_default(),
+            host: summary.map(|it| it.host_name.clone()).unwrap_or_default(),
+            tier: summary.map_or("", |it| it.get_availability_tier().get_name()),
             state: RingCrawl::describe_state(status),
             answer,
             is_online: status.is_some(),

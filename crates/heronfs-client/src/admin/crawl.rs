@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use heronfs_net::ControlPool;
-use heronfs_proto::admin::PeerStatus;
+use heronfs_proto::admin::{PeerStatus, PeerSummary};
 use heronfs_proto::{Contact, PeerId, RingKey};
 
 use super::PEER_TIMEOUT;
@@ -39,15 +39,20 @@ impl RingCrawl {
 
     /// Returns the zone of each peer. That of an unreachable peer comes from its neighbors.
     pub fn get_peer_zones(&self) -> BTreeMap<PeerId, &str> {
+        self.get_summaries().into_iter().map(|(id, summary)| (id, summary.zone.as_str())).collect()
+    }
+
+    /// Returns the summary of each peer. That of an unreachable peer comes from its neighbors.
+    pub fn get_summaries(&self) -> BTreeMap<PeerId, &PeerSummary> {
         let neighbors = self
             .peers
             .iter()
             .flat_map(|status| status.neighbors.iter().chain(&status.detached_peers));
-        let mut zones = BTreeMap::new();
+        let mut summaries = BTreeMap::new();
         for summary in neighbors.chain(self.peers.iter().map(|status| &status.summary)) {
-            zones.insert(summary.contact.peer_id, summary.zone.as_str());
+            summaries.insert(summary.contact.peer_id, summary);
         }
-        zones
+        summaries
     }
 }
 

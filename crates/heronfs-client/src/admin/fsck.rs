@@ -8,7 +8,7 @@ use futures::future::{Either, join_all, ready};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use heronfs_net::ControlPool;
 use heronfs_proto::admin::COPY_HISTOGRAM_BUCKETS;
-use heronfs_proto::control::Request;
+use heronfs_proto::control::{Holder, Request};
 use heronfs_proto::index::{Entry, ListedEntry};
 use heronfs_proto::path::RemotePath;
 use heronfs_proto::{BootTime, ChunkBitmap, Contact, MIN_COPIES, PeerId, SegmentHashes, SegmentId};
@@ -96,8 +96,7 @@ fn add_histograms(left: CopyHistogram, right: CopyHistogram) -> CopyHistogram {
 #[derive(Clone)]
 struct FileChecker {
     client: Client,
-    /// Copies in these zones do not count.
-    excluded_zones: Arc<[String]>,
+    is_counted: Arc<dyn Fn(&Holder) -> bool + Send + Sync>,
     /// The peers that have a probe and have not answered it. They delay the check only once.
     silent_peers: Arc<Mutex<BTreeSet<Contact>>>,
     /// One permit for each chunk that a holder may be reading.
@@ -122,6 +121,16 @@ impl Client {
         path: &RemotePath,
         zones: &[String],
     ) -> impl Stream<Item = Result<FileHealth>> + Send + Unpin + use<> {
+        let zones = zones.to_vec();
+        self.check_files_on_holders(path, Arc::new(move |holder| !zones.contains(&holder.zone)))
+    }
+
+    /// Like [`Self::check_files`], but as if only the holders for which `is_counted` holds were on.
+    pub fn check_files_on_holders(
+        &self,
+        path: &RemotePath,
+        is_counted: Arc<dyn Fn(&Holder) -> bool + Send + Sync>,
+    ) -> impl Stream<Item = Result<FileHealth>> + Send + Unpin + use<> {
         let (client, root) = (self.clone(), path.clone());
         let entries = stream::once(async move {
             let entry = client.stat(&root).await?;
@@ -133,7 +142,7 @@ impl Client {
         });
         let checker = FileChecker {
             client: self.clone(),
-            excluded_zones: zones.into(),
+            is_counted,
             silent_peers: Arc::default(),
             read_permits: Arc::default(),
         };
@@ -200,7 +209,7 @@ impl FileChecker {
         retry_count: u32,
     ) -> Result<(CopyHistogram, Vec<PeerId>)> {
         let mut holders = self.client.look_up_holders(segment_id, retry_count).await?;
-        holders.retain(|holder| !self.excluded_zones.contains(&holder.zone));
+        holders.retain(|holder| (self.is_counted)(holder));
         let calls =
             holders.iter().map(|holder| self.ask_holder(holder.contact, segment_id, hashes));
         let bitmaps = join_all(calls).await;

@@ -10,7 +10,7 @@ use heronfs_proto::MIN_COPIES;
 use heronfs_proto::path::{Name, RemotePath};
 use serde_json::json;
 
-use super::fsck_zones::ZoneOutage;
+use super::fsck_outage::{Outage, OutageArguments};
 use crate::context::Context;
 use crate::output::{Output, escape_text, print_message};
 use crate::units::Size;
@@ -24,23 +24,19 @@ pub struct Arguments {
     /// List every file, not only those with a chunk below 3 copies
     #[arg(short, long)]
     all: bool,
-    /// Report the files and indexes as if every peer of this zone had powered off; repeatable
-    #[arg(long = "without-zone", value_name = "NAME")]
-    excluded_zones: Vec<String>,
+    #[command(flatten)]
+    outage: OutageArguments,
 }
 
 pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
-    let Arguments { remote, all, excluded_zones } = arguments;
+    let Arguments { remote, all, outage } = arguments;
     let client = context.connect().await?;
-    let (outage, verb) = match excluded_zones.as_slice() {
-        [] => (None, "are"),
-        zones => (Some(ZoneOutage::find_peers(&client, zones).await?), "would be"),
-    };
+    let outage = Outage::find_peers(&client, outage).await?;
+    let verb = if outage.is_some() { "would be" } else { "are" };
     let mut check = Check {
         output: context.open_output(),
         summary: FsckSummary::default(),
         lists_all: all,
-        excluded_zones,
         outage,
         checked_volumes: Vec::new(),
     };
@@ -69,8 +65,7 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
         }
     }
     let refusing_index_count = check.report_write_refusals(&client, remote.is_none()).await;
-    let affected_index_count = (check.outage.as_ref())
-        .map_or(0, |outage| outage.unavailable_index_count + outage.read_only_index_count);
+    let affected_index_count = check.outage.as_ref().map_or(0, Outage::count_affected_indexes);
     let problems = [
         (
             check.finish(refusing_index_count)?.unreadable_file_count,
@@ -88,15 +83,16 @@ struct Check {
     output: Output,
     summary: FsckSummary,
     lists_all: bool,
-    excluded_zones: Vec<String>,
-    /// `None` if `excluded_zones` is empty.
-    outage: Option<ZoneOutage>,
+    outage: Option<Outage>,
     checked_volumes: Vec<Name>,
 }
 
 impl Check {
     async fn check_tree(&mut self, client: &Client, root: &RemotePath) -> anyhow::Result<()> {
-        let mut files = client.check_files_without_zones(root, &self.excluded_zones);
+        let mut files = match &self.outage {
+            Some(outage) => outage.check_files(client, root).left_stream(),
+            None => client.check_files(root).right_stream(),
+        };
         while let Some(file) = files.try_next().await? {
             self.summary.add_file(&file);
             if self.lists_all || file.is_at_risk() {
@@ -168,17 +164,7 @@ impl Check {
             Size(file_bytes),
             format_histogram(&copy_histogram)
         );
-        if let Some(ZoneOutage { unavailable_index_count, read_only_index_count, .. }) = self.outage
-        {
-            record["without_zones"] = self.excluded_zones.as_slice().into();
-            record["unavailable_index_count"] = unavailable_index_count.into();
-            record["read_only_index_count"] = read_only_index_count.into();
-            text = format!(
-                "Without {}:\n{text}\n\
-                 {unavailable_index_count} indexes without a quorum, {read_only_index_count} read-only",
-                escape_text(&self.excluded_zones.join(", "))
-            );
-        }
+        self.outage.inspect(|outage| outage.extend_totals(&mut record, &mut text));
         self.output.write_record(&record, text)?;
         self.output.finish()?;
         Ok(self.summary)

@@ -12,7 +12,7 @@ mod documentation;
 mod du;
 mod enroll;
 mod fsck;
-mod fsck_zones;
+mod fsck_outage;
 mod get;
 mod init;
 mod inspect;

@@ -10,15 +10,27 @@ use crate::context::Context;
 use crate::output::escape_text;
 use crate::units::Size;
 
-const COLUMN_NAMES: [&str; 8] =
-    ["ADDRESS", "ZONE", "STATE", "RELEASE", "CREDENTIAL", "USED", "CAPACITY", "WARNINGS"];
+const COLUMN_NAMES: [&str; 10] = [
+    "ADDRESS",
+    "ZONE",
+    "STATE",
+    "RELEASE",
+    "CREDENTIAL",
+    "USED",
+    "CAPACITY",
+    "HOST",
+    "TIER",
+    "WARNINGS",
+];
 
-/// The optional fields are `None` for an unreachable peer.
+/// An unreachable peer has only the fields that its neighbors know.
 #[derive(Serialize)]
 struct PeerRecord<'a> {
     peer_id: String,
     address: SocketAddr,
     zone: &'a str,
+    host: &'a str,
+    tier: Option<&'static str>,
     state: &'static str,
     version: Option<&'a str>,
     credential_name: Option<&'a str>,
@@ -43,6 +55,8 @@ impl PeerRecord<'_> {
             format_text(self.credential_name),
             format_size(self.used_bytes),
             format_size(self.capacity_bytes),
+            format_text(Some(self.host)),
+            format_text(self.tier),
             escape_text(&self.warnings.join("; ")).into_owned(),
         ]
     }
@@ -62,6 +76,7 @@ struct Totals<'a> {
     /// The enrolled machines, by the fleet credential that has issued their certificates.
     peers_by_issuer: BTreeMap<&'a str, usize>,
     peers_by_zone: BTreeMap<&'a str, usize>,
+    peers_by_tier: BTreeMap<&'a str, usize>,
 }
 
 impl<'a> Totals<'a> {
@@ -82,6 +97,8 @@ impl<'a> Totals<'a> {
                 None => *totals.peers_by_credential.entry(&peer.credential_name).or_default() += 1,
             }
             *totals.peers_by_zone.entry(&peer.summary.zone).or_default() += 1;
+            let tier = peer.summary.get_availability_tier().get_name();
+            *totals.peers_by_tier.entry(tier).or_default() += 1;
         }
         totals
     }
@@ -95,7 +112,7 @@ impl<'a> Totals<'a> {
         };
         format!(
             "\n{} peers answered, {} with warnings; {} unreachable\n\
-             space: {} of {} used\nreleases: {}\ncredentials: {}\nenrolled by: {}\nzones: {}",
+             space: {} of {} used\nreleases: {}\ncredentials: {}\nenrolled by: {}\nzones: {}\ntiers: {}",
             self.peer_count,
             self.warning_peer_count,
             self.unreachable_peer_count,
@@ -105,18 +122,21 @@ impl<'a> Totals<'a> {
             format_counts(&self.peers_by_credential),
             format_counts(&self.peers_by_issuer),
             format_counts(&self.peers_by_zone),
+            format_counts(&self.peers_by_tier),
         )
     }
 }
 
 fn list_records(crawl: &RingCrawl) -> Vec<PeerRecord<'_>> {
-    let zones = crawl.get_peer_zones();
+    let summaries = crawl.get_summaries();
     let answered = crawl.peers.iter().map(|status| (status.summary.contact, Some(status)));
     let peers = answered.chain(crawl.unreachable_peers.iter().map(|contact| (*contact, None)));
     let mut records = Vec::from_iter(peers.map(|(contact, status)| PeerRecord {
         peer_id: contact.peer_id.to_string(),
         address: contact.address,
-        zone: zones.get(&contact.peer_id).copied().unwrap_or_default(),
+        zone: summaries.get(&contact.peer_id).map_or("", |it| &it.zone),
+        host: summaries.get(&contact.peer_id).map_or("", |it| &it.host_name),
+        tier: summaries.get(&contact.peer_id).map(|it| it.get_availability_tier().get_name()),
         state: RingCrawl::describe_state(status),
         version: status.map(|status| status.version.as_str()),
         credential_name: status.map(|status| status.credential_name.as_str()),

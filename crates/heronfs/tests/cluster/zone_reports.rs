@@ -1,10 +1,11 @@
-//! `peers` and `fsck --without-zone`.
+//! `peers`, `fsck --without-zone` and `fsck --only-always-on`.
 
 use std::collections::BTreeMap;
+use std::process::Stdio;
 
 use serde_json::{Value, json};
 
-use crate::fixture::TestCluster;
+use crate::fixture::{KillOnDrop, TestCluster, wait_until};
 
 #[test]
 fn peers_lists_every_peer_with_totals_and_marks_a_silent_one() {
@@ -76,4 +77,32 @@ fn fsck_without_zone_reports_an_index_that_would_refuse_writes() {
     let text = String::from_utf8_lossy(&finished.output.stdout).into_owned();
     assert!(text.contains("read-only   index of /data: 2 of 3 voters remain"), "{text}");
     finished.expect_failure(4, "1 indexes");
+}
+
+#[test]
+fn fsck_only_always_on_counts_the_copies_and_voters_of_those_peers() {
+    let cluster = TestCluster::start(3);
+    let arguments = ["fsck", "/data", "--only-always-on", "--json", "--all"];
+    cluster.run(&arguments).expect_failure(2, "--always-on");
+
+    let mut command =
+        cluster.build_command(&["peer", "--listen=127.0.0.1:0", "--reserve=0", "--always-on"]);
+    command.arg("--credential").arg(cluster.directory().join("credentials/peer.pem"));
+    command.arg("--data-dir").arg(cluster.get_local_path("server")).stderr(Stdio::null());
+    let _server = KillOnDrop(command.spawn().unwrap());
+    let server = wait_until(|| {
+        let records = cluster.run(&["peers", "--json"]).expect_json_lines();
+        records.into_iter().find(|it| it["tier"] == "always-on").ok_or("no such peer".to_owned())
+    });
+    assert_eq!(server["host"], rustix::system::uname().nodename().to_str().unwrap());
+    cluster.put("/data/file", b"content");
+    wait_until(|| {
+        let finished = cluster.run(&arguments);
+        assert_eq!(finished.exit_code(), Some(4), "{}", finished.get_stderr());
+        let records = serde_json::Deserializer::from_slice(&finished.output.stdout).into_iter();
+        let records: Vec<Value> = records.map(Result::unwrap).collect();
+        assert_eq!(records[1]["state"], "no-quorum");
+        assert_eq!(records[2]["remaining_peer_count"], 1);
+        (records[0]["min_copy_count"] == 1).then_some(()).ok_or(format!("{records:?}"))
+    });
 }
