@@ -1,5 +1,7 @@
 //! Identifiers of peers, volumes and data, and their positions on the ring.
 
+mod pack;
+
 use std::fmt;
 use std::net::SocketAddr;
 use std::str::FromStr;
@@ -129,7 +131,8 @@ pub struct BlobId {
     pub volume_id: VolumeId,
     /// The index epoch, which changes only in a forced recovery.
     pub epoch: u64,
-    /// The sequence number within the epoch. From feature level 3, each recovery skips some.
+    /// The sequence number within the epoch. From feature level 3, each recovery skips some,
+    /// and the highest bit marks a [packed](Self::is_packed) blob.
     pub sequence: u64,
 }
 
@@ -161,10 +164,11 @@ impl FromStr for BlobId {
     }
 }
 
-/// Up to [`CHUNKS_PER_SEGMENT`] consecutive chunks of a blob, which share one set of holders.
+/// Up to [`CHUNKS_PER_SEGMENT`] consecutive chunks of a blob, or the chunks of a [pack](BlobId::is_packed),
+/// which share one set of holders.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SegmentId {
-    /// The blob that contains the segment.
+    /// The blob that contains the segment, or the first one of the pack.
     pub blob_id: BlobId,
     /// The index of the segment in the blob.
     pub index: u32,
@@ -185,10 +189,13 @@ impl SegmentId {
 
     /// Returns the chunks whose bits are set in `bitmap`, in increasing order.
     pub fn list_chunks(self, bitmap: ChunkBitmap) -> impl Iterator<Item = ChunkId> {
-        let first_index = self.index.wrapping_mul(CHUNKS_PER_SEGMENT);
-        (0..CHUNKS_PER_SEGMENT)
-            .filter(move |bit| bitmap >> bit & 1 == 1)
-            .map(move |bit| ChunkId { blob_id: self.blob_id, index: first_index + bit })
+        let Self { blob_id, index } = self;
+        (0..CHUNKS_PER_SEGMENT).filter(move |bit| bitmap >> bit & 1 == 1).map(move |bit| {
+            match blob_id.is_packed() {
+                true => ChunkId { blob_id: blob_id.get_pack_member(bit), index },
+                false => ChunkId { blob_id, index: index.wrapping_mul(CHUNKS_PER_SEGMENT) + bit },
+            }
+        })
     }
 }
 
@@ -207,12 +214,18 @@ pub struct ChunkId {
 impl ChunkId {
     /// Returns the segment that contains the chunk.
     pub fn segment_id(self) -> SegmentId {
-        SegmentId { blob_id: self.blob_id, index: self.index / CHUNKS_PER_SEGMENT }
+        match self.blob_id.is_packed() {
+            true => SegmentId { blob_id: self.blob_id.get_pack_member(0), index: self.index },
+            false => self.get_part_id(),
+        }
     }
 
     /// Returns a bitmap of that segment in which only this chunk's bit is set.
     pub fn bit(self) -> ChunkBitmap {
-        1 << (self.index % CHUNKS_PER_SEGMENT)
+        match self.blob_id.is_packed() {
+            true => 1 << self.blob_id.get_pack_index(),
+            false => 1 << (self.index % CHUNKS_PER_SEGMENT),
+        }
     }
 }
 

@@ -123,7 +123,7 @@ impl ExtentProducer {
         let Range { start, end } = slice.get_byte_range();
         let chunks = (start / chunk_size.bytes()) as u32..chunk_size.count_chunks(end);
         let blocks = (start / BLOCK_LENGTH) as u32..end.div_ceil(BLOCK_LENGTH) as u32;
-        let segment_id = ChunkId { blob_id, index: chunks.start }.segment_id();
+        let segment_id = ChunkId { blob_id, index: chunks.start }.get_part_id();
         let chunk_hashes = self.version.get_chunk_hashes(blob_id, chunks).await?;
 
         let position = self.unpushed[0].start;

@@ -206,7 +206,7 @@ impl Scheduler {
         if let Some(link) = blob.links.get_mut(&source_id) {
             link.useful_at = now;
         }
-        let segment_index = block_id.get_chunk_id(self.chunk_size).segment_id().index;
+        let segment_index = block_id.get_chunk_id(self.chunk_size).get_part_id().index;
         if let Some(segment) = blob.segments.get_mut(&segment_index) {
             (segment.progress_at, segment.lookup_count) = (now, 0);
         }

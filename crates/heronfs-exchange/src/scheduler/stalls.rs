@@ -60,7 +60,7 @@ impl Scheduler {
                 return false;
             }
             let blob = &self.blobs[&id.blob_id];
-            let segment = &blob.segments[&id.get_chunk_id(self.chunk_size).segment_id().index];
+            let segment = &blob.segments[&id.get_chunk_id(self.chunk_size).get_part_id().index];
             let is_reachable = |(source_id, link): (_, &Link)| {
                 self.sources[source_id].is_reachable
                     && (link.stored.contains(id.index) || link.available.contains(id.index))
@@ -148,7 +148,7 @@ impl Scheduler {
         if let Some((source_id, _)) = self.choose_holder(now, blob, &blocks) {
             return self.start_load(now, source_id, blob_id, blocks);
         }
-        let segment_id = block_id.get_chunk_id(self.chunk_size).segment_id();
+        let segment_id = block_id.get_chunk_id(self.chunk_size).get_part_id();
         let is_refused = |(id, link): (_, &Link)| {
             link.stored.contains(index) && now < self.sources[id].refuses_loads_until
         };
