@@ -29,7 +29,7 @@ const SHORTAGE_RETENTION: Duration = Duration::from_secs(600);
 /// A peer whose invitation has expired displaces no learner that is short of space for this long.
 const EXPIRED_INVITATION_RETENTION: Duration = Duration::from_secs(30);
 
-/// A peer that would spread the group over more hosts or zones than a voter, or has a faster disk.
+/// A peer that would spread the group over more hosts or zones than a voter, or has a better tier or disk.
 #[derive(Clone, Copy, Debug)]
 struct Improvement {
     voter_id: PeerId,
@@ -101,15 +101,13 @@ impl Candidates {
         let voter_ids: Vec<_> = configuration.voters.values().map(|voter| voter.peer_id).collect();
         let improvements = voter_ids.iter().filter_map(|&voter_id| {
             let rank = self.rank_peer(context, &voter_ids, self.get_peer(voter_id)?);
-            if rank.shared_counts == (0, 0) && !rank.is_slow {
+            if !rank.is_improvable() {
                 return None;
             }
             let other_ids: Vec<_> =
                 voter_ids.iter().copied().filter(|id| *id != voter_id).collect();
             let best = self.select_best(context, &other_ids, |id| !voter_ids.contains(&id))?;
-            let best_rank = self.rank_peer(context, &other_ids, best);
-            let is_better = best_rank.shared_counts < rank.shared_counts
-                || (rank.is_slow && !best_rank.is_slow && best_rank < rank);
+            let is_better = self.rank_peer(context, &other_ids, best).is_improvement_over(&rank);
             is_better.then_some((rank, voter_id, best.peer_id()))
         });
         let (_, voter_id, replacement_id) = improvements.max()?;
@@ -225,7 +223,7 @@ impl Candidates {
         }
     }
 
-    /// Like [`Self::select_best`], but prefers a peer with a copy if that costs no host or zone.
+    /// Like [`Self::select_best`], but prefers a peer with a copy unless that would soon be replaced.
     /// Peers whose invitations have expired come last, the earliest first, so that each gets a turn.
     pub(super) fn select_invitee(
         &self,
@@ -240,11 +238,13 @@ impl Candidates {
         let best = self.select_best(context, member_ids, is_eligible)?;
         let has_copy = |id| self.copy_search.as_ref().is_some_and(|(_, ids)| ids.contains(&id));
         let holder = self.select_best(context, member_ids, |id| is_eligible(id) && has_copy(id));
-        let get_cost = |peer: &PeerInfo| {
-            let rank = self.rank_peer(context, member_ids, peer);
-            (self.shortage_times.contains_key(&peer.peer_id()), rank.shared_counts, rank.is_slow)
+        let was_short = |peer: &PeerInfo| self.shortage_times.contains_key(&peer.peer_id());
+        let best_rank = self.rank_peer(context, member_ids, best);
+        let is_adequate = |holder: &&Arc<PeerInfo>| {
+            was_short(holder) <= was_short(best)
+                && !best_rank.is_improvement_over(&self.rank_peer(context, member_ids, holder))
         };
-        holder.filter(|holder| get_cost(holder) <= get_cost(best)).or(Some(best))
+        holder.filter(is_adequate).or(Some(best))
     }
 
     /// Returns the peer that satisfies `is_eligible` and best complements `member_ids`.
