@@ -45,6 +45,7 @@ impl Simulation {
     /// Cuts the power of a peer's host: it goes silent and loses the writes that had no fsync.
     pub fn power_off(&mut self, host_id: HostId) {
         tracing::info!(time = ?self.now, host = host_id.0, "power off");
+        self.interrupt_index_disk(host_id);
         self.hosts[host_id.0].disk.lose_power(self.now);
         if self.is_running(host_id) {
             self.end_process(host_id, false);

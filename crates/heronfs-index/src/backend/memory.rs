@@ -7,10 +7,15 @@ use std::sync::Arc;
 
 use heronfs_proto::consensus::AcceptedWrites;
 use parking_lot::{Mutex, MutexGuard};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use redb::{BackendError, StorageBackend};
 use rustix::io::Errno;
 
 use super::{IndexFile, IndexStorage, PAGE_BYTES, split_into_pages};
+
+/// A disk writes this many bytes atomically.
+const SECTOR_BYTES: usize = 512;
 
 /// A sparse file whose clones share unchanged pages.
 #[derive(Clone, Debug, Default)]
@@ -39,6 +44,8 @@ struct Disk {
     dirty_pages: BTreeSet<u64>,
     accepted_writes: AcceptedWrites,
     fails_next_sync: bool,
+    /// The number of fsyncs that succeed before the power fails.
+    remaining_sync_count: Option<u32>,
     /// The number of further reads that fail.
     failing_read_count: u64,
     is_full: bool,
@@ -64,6 +71,38 @@ impl MemoryStorage {
         disk.current = disk.synced.clone();
         disk.dirty_pages.clear();
         disk.power_loss_count += 1;
+    }
+
+    /// Like [`Self::lose_power`], during one of the first fsyncs of `run_jobs` or after them. Any of the
+    /// unsynced pages, and any of their sectors, reach the disk. `seed` selects all of that.
+    pub fn lose_power_during(&self, seed: u64, run_jobs: impl FnOnce()) {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        self.lock().remaining_sync_count = Some(random.random_range(0..5u32).saturating_sub(2));
+        run_jobs();
+        let mut disk = self.lock();
+        let Disk { current, synced, dirty_pages, remaining_sync_count, .. } = &mut *disk;
+        *remaining_sync_count = None;
+        if random.random() {
+            synced.length = current.length;
+        }
+        let probability = [0.1, 0.5, 0.9, 1.0][random.random_range(0..4)];
+        for number in dirty_pages.range(..synced.length / PAGE_BYTES as u64) {
+            let Some(page) = current.pages.get(number) else { continue };
+            if random.random_bool(probability) {
+                synced.pages.insert(*number, page.clone());
+            } else if random.random() {
+                let old_page = synced.pages.entry(*number).or_insert(Arc::new([0; PAGE_BYTES]));
+                let sectors = Arc::make_mut(old_page).chunks_mut(SECTOR_BYTES);
+                for (old, new) in sectors.zip(page.chunks(SECTOR_BYTES)) {
+                    if random.random() {
+                        old.copy_from_slice(new);
+                    }
+                }
+            }
+        }
+        synced.pages.split_off(&(synced.length / PAGE_BYTES as u64));
+        drop(disk);
+        self.lose_power();
     }
 
     /// Returns an independent disk with the fsynced content of this one, like a backup.
@@ -227,6 +266,10 @@ impl StorageBackend for Handle {
 
     fn sync_data(&self) -> Result<(), BackendError> {
         let disk = &mut *self.lock()?;
+        if let Some(remaining_count) = &mut disk.remaining_sync_count {
+            disk.power_loss_count += u64::from(*remaining_count == 0);
+            *remaining_count = remaining_count.checked_sub(1).ok_or(io::Error::from(Errno::IO))?;
+        }
         let page_numbers = std::mem::take(&mut disk.dirty_pages);
         if std::mem::take(&mut disk.fails_next_sync) {
             return Err(io::Error::from(Errno::IO).into());

@@ -90,6 +90,8 @@ pub struct Cluster {
     pub filter: Filter,
     /// The next response with a part of a key range claims to be complete. That resets this field.
     pub omits_next_ranges: bool,
+    /// A power cut stores a random part of the running disk job's writes, instead of none.
+    pub tears_writes: bool,
     pub message_count: u64,
     pub snapshot_page_count: u64,
     pub snapshot_bytes: usize,
@@ -128,6 +130,7 @@ impl Cluster {
             cut_links: BTreeSet::new(),
             filter: Box::new(|_, _, _| true),
             omits_next_ranges: false,
+            tears_writes: false,
             message_count: 0,
             snapshot_page_count: 0,
             snapshot_bytes: 0,
@@ -213,7 +216,9 @@ impl Cluster {
     pub fn power_off(&mut self, peer: usize) {
         self.delayed_jobs.retain(|_, (owner, _)| *owner != peer);
         let peer = &mut self.peers[peer];
-        peer.storage.lose_power();
+        let seed = ((self.now - BootTime::ZERO).as_nanos() ^ peer.contact.peer_id.0) as u64;
+        let job = peer.disk_job.take().filter(|_| self.tears_writes);
+        peer.storage.lose_power_during(seed, || job.into_iter().for_each(DiskJob::run));
         if peer.service.take().is_some() {
             (peer.stopped_at, peer.paused_until) = (self.now, self.now);
         }

@@ -190,6 +190,7 @@ fn run_seed(
     let peer_count = [3, 4, 5, 7, 9, 12, 16][seed as usize % 7];
     let mut cluster = Cluster::with_group(seed, peer_count);
     cluster.catch_up_limits = limits;
+    cluster.tears_writes = true;
     let (mut history, mut faults) = (History::default(), Faults::default());
     let mut disk_random = cluster.random.clone();
     for phase in 0..PHASE_COUNT {

@@ -129,6 +129,7 @@ impl Life {
 fn run_seed(seed: u64, limits: CatchUpLimits) -> usize {
     let mut cluster = Cluster::with_group(seed, 3);
     cluster.catch_up_limits = limits;
+    cluster.tears_writes = true;
     let mut life = Life {
         cluster,
         backups: Vec::new(),

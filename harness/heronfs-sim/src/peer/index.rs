@@ -47,6 +47,15 @@ impl IndexThread {
 }
 
 impl Simulation {
+    /// Cuts the power of the index's disk in the middle of its running job.
+    pub(crate) fn interrupt_index_disk(&mut self, host_id: HostId) {
+        let host = &mut self.hosts[host_id.0];
+        let job = host.peer.as_mut().and_then(|peer| peer.index.disk_job.take());
+        let seed = (self.now.as_nanos() ^ host.contact.peer_id.0) as u64;
+        let run_jobs = || job.into_iter().for_each(|(job, ..)| job.run());
+        host.disk.content.index.lose_power_during(seed, run_jobs);
+    }
+
     /// Returns what the peer on `host_id` last reported of `group`, if it is a voter.
     pub fn get_hosted_group(&self, host_id: HostId, group: RingKey) -> Option<&HostedGroup> {
         self.hosts[host_id.0].peer.as_ref()?.index.hosted_groups.get(&group)
