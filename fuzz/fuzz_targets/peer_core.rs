@@ -210,21 +210,21 @@ fn build_seed() -> Vec<u8> {
             .collect();
         actions.push(Action::Update(
             sender,
-            Update { stream_id: 0, sequence: 0, segments, coverage: Some(KeyRange::ALL) },
+            Update { stream_id: 0, sequence: 0, segments, coverage: Some(KeyRange::ALL), extra_coverage: Vec::new() },
         ));
     }
     let location = Location {
         responder: build_contact(1),
         nearest: vec![build_contact(2)],
         answer: Some(Answer::Peers(vec![build_contact(3)])),
-        zones: Vec::new(),
+        zones: Vec::new(), extra_positions: Default::default(),
     };
     let witnesses = (1..=NEIGHBOR_COUNT).map(|index| (build_contact(index), 3)).collect();
     let plan = DropPlan { chunks: 3, witnesses, required_count: 6, is_move: false };
     actions.extend([
         Action::Message(
             1,
-            build_replica_message(ReplicaBody::Subscribe { stream_id: 1, range: KeyRange::ALL }),
+            build_replica_message(ReplicaBody::Subscribe { stream_id: 1, range: KeyRange::ALL, extra_ranges: Vec::new() }),
         ),
         Action::Message(
             2,

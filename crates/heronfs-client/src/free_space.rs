@@ -72,6 +72,7 @@ mod tests {
             is_retiring: false,
             availability_tier: None,
             host_name: String::new(),
+            extra_position_count: 0,
         }));
         peers.sort_by_key(|peer| peer.contact.peer_id.ring_key());
         peers

@@ -66,6 +66,7 @@ fn answer_request(request: &Request, status: &PeerStatus) -> Response {
                 nearest: Vec::new(),
                 answer,
                 zones: Vec::new(),
+                extra_positions: Default::default(),
             })
         }
         _ => Response::Denied("a stub has no index".to_owned()),
@@ -98,6 +99,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         is_retiring: false,
         availability_tier: None,
         host_name: String::new(),
+        extra_position_count: 0,
     }));
     let mut silent_listeners = Vec::new();
     for (index, (listener, network)) in stubs.into_iter().enumerate() {

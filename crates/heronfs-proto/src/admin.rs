@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AvailabilityTier, Contact, Incarnation, PeerId, RingKey, SegmentId};
+use crate::{AvailabilityTier, Contact, Incarnation, PeerId, RingKey, RingPositions, SegmentId};
 
 /// The number of buckets in [`PeerStatus::copy_histogram`].
 pub const COPY_HISTOGRAM_BUCKETS: usize = 9;
@@ -34,9 +34,17 @@ pub struct PeerSummary {
     /// The name of its host; empty if it is unknown.
     #[serde(default)]
     pub host_name: String,
+    /// The number of its ring positions beyond the first.
+    #[serde(default)]
+    pub extra_position_count: u8,
 }
 
 impl PeerSummary {
+    /// Returns the peer's positions on the ring.
+    pub fn get_positions(&self) -> RingPositions {
+        RingPositions::new(self.contact.peer_id, self.extra_position_count)
+    }
+
     /// Returns the tier that ranks the peer as a holder and as a voter.
     pub fn get_availability_tier(&self) -> AvailabilityTier {
         self.availability_tier.unwrap_or(match self.is_stable {

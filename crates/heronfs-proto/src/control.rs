@@ -11,8 +11,8 @@ use crate::index::{Consistency, IndexRequest, IndexResponse, Query};
 use crate::replica::ReplicaMessage;
 use crate::ring::RingMessage;
 use crate::{
-    ChunkBitmap, Contact, FeatureLevel, FeatureLevels, Identity, PeerId, Revocations, RingKey,
-    SegmentDigest, SegmentId,
+    ChunkBitmap, Contact, ExtraPositions, FeatureLevel, FeatureLevels, Identity, PeerId,
+    Revocations, RingKey, SegmentDigest, SegmentId,
 };
 
 /// A one-way message between peers. Delivery is at most once. Messages to one peer stay in order
@@ -261,6 +261,9 @@ pub struct Location {
     /// With a placement: each of its peers that has a zone, and that zone.
     #[serde(default)]
     pub zones: Vec<(PeerId, String)>,
+    /// The peers with several positions among `responder`, `nearest` and the members of a swarm.
+    #[serde(default)]
+    pub extra_positions: ExtraPositions,
 }
 
 /// The result of a lookup. It can be incomplete or stale, and never proves absence.

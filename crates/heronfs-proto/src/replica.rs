@@ -35,6 +35,9 @@ pub enum ReplicaBody {
         stream_id: u64,
         /// The keys of interest.
         range: KeyRange,
+        /// Further keys of interest, of a peer with several ring positions.
+        #[serde(default)]
+        extra_ranges: Vec<KeyRange>,
     },
     /// A part of a snapshot, or a batch of deltas.
     Update(Update),
@@ -92,6 +95,9 @@ pub struct Update {
     pub segments: Vec<(SegmentId, SegmentState)>,
     /// Present on the last update that answers a subscription: the stream now covers these keys.
     pub coverage: Option<KeyRange>,
+    /// With `coverage`: the `extra_ranges` of the subscription.
+    #[serde(default)]
+    pub extra_coverage: Vec<KeyRange>,
 }
 
 /// Lets a subscriber detect lost updates and drift.
@@ -198,62 +204,14 @@ impl KeyRange {
         get_offset(key) <= get_offset(self.last)
     }
 
-    /// Returns whether the range includes every key of `other`.
-    pub fn covers(self, other: Self) -> bool {
-        other.subtract(Some(self)).is_empty()
-    }
-
-    /// Returns the keys that are not in `other`, as intervals that do not wrap.
-    pub fn subtract(self, other: Option<Self>) -> Vec<RangeInclusive<RingKey>> {
-        let complement = match other {
-            None => Self::ALL,
-            Some(other) if other.after == other.last => return Vec::new(),
-            Some(other) => Self { after: other.last, last: other.after },
-        };
-        let intersect = |(first, last): (u64, u64)| {
-            complement
-                .split_at_zero()
-                .map(move |other| RingKey(first.max(other.0))..=RingKey(last.min(other.1)))
-        };
-        self.split_at_zero().flat_map(intersect).filter(|keys| !keys.is_empty()).collect()
-    }
-
-    fn split_at_zero(self) -> impl Iterator<Item = (u64, u64)> {
-        let (first, last) = (self.after.0.wrapping_add(1), self.last.0);
+    /// Returns the keys as at most two intervals that do not wrap, in increasing order.
+    pub fn split_at_zero(self) -> impl Iterator<Item = RangeInclusive<RingKey>> {
+        let (first, last) = (RingKey(self.after.0.wrapping_add(1)), self.last);
         let intervals = if first <= last {
-            [Some((first, last)), None]
+            [Some(first..=last), None]
         } else {
-            [Some((0, last)), Some((first, u64::MAX))]
+            [Some(RingKey(0)..=last), Some(first..=RingKey(u64::MAX))]
         };
         intervals.into_iter().flatten()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use proptest::prelude::*;
-
-    use super::*;
-
-    /// Generates keys around zero, so that equal bounds and wrapping are frequent.
-    fn generate_key() -> impl Strategy<Value = RingKey> {
-        (-4..4i64).prop_map(|value| RingKey(value as u64))
-    }
-
-    fn generate_range() -> impl Strategy<Value = KeyRange> {
-        (generate_key(), generate_key()).prop_map(|(after, last)| KeyRange { after, last })
-    }
-
-    proptest! {
-        #[test]
-        fn difference_has_each_remaining_key_once(
-            range in generate_range(),
-            other in proptest::option::of(generate_range()),
-            key in generate_key(),
-        ) {
-            let match_count = range.subtract(other).iter().filter(|keys| keys.contains(&key)).count();
-            let is_expected = range.contains(key) && !other.is_some_and(|other| other.contains(key));
-            prop_assert_eq!(match_count, usize::from(is_expected));
-        }
     }
 }

@@ -5,7 +5,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AvailabilityTier, Contact, Incarnation, PeerId, RingKey};
+use crate::{
+    AvailabilityTier, Contact, ExtraPositions, Incarnation, PeerId, RingContact, RingKey,
+    RingPositions,
+};
 
 /// What a peer process says about itself. Neighbors learn it only from that process.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,6 +53,12 @@ pub struct PeerInfo {
     /// The name of its host, for operators; empty if it is unknown.
     #[serde(default)]
     pub host_name: String,
+    /// The number of its ring positions beyond the first. It is 0 below feature level 3.
+    #[serde(default)]
+    pub extra_position_count: u8,
+    /// The number of nights that `off_night_count` covers, at most 28.
+    #[serde(default)]
+    pub observed_night_count: u8,
 }
 
 impl PeerInfo {
@@ -74,12 +83,24 @@ impl PeerInfo {
             availability_tier: Some(AvailabilityTier::SOMETIMES_OFF),
             off_night_count: None,
             host_name: String::new(),
+            extra_position_count: 0,
+            observed_night_count: 0,
         }
     }
 
     /// Returns the peer's ID.
     pub fn peer_id(&self) -> PeerId {
         self.contact.peer_id
+    }
+
+    /// Returns the peer's positions on the ring.
+    pub fn get_positions(&self) -> RingPositions {
+        self.get_ring_contact().get_positions()
+    }
+
+    /// Returns what a lookup needs to route through the peer.
+    pub fn get_ring_contact(&self) -> RingContact {
+        RingContact { contact: self.contact, extra_position_count: self.extra_position_count }
     }
 
     /// Returns the tier that ranks the peer as a holder and as a voter.
@@ -134,6 +155,9 @@ pub enum RingBody {
         key: RingKey,
         /// Live neighbors of the sender on both sides of `key`.
         contacts: Vec<Contact>,
+        /// Those of `contacts` that have several positions.
+        #[serde(default)]
+        extra_positions: ExtraPositions,
     },
     /// Another live process, at this contact, has the receiver's peer ID.
     Cloned(Contact),

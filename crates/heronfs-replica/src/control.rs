@@ -16,10 +16,12 @@ use crate::chunk_reads::ChunkReads;
 use crate::drop::Drops;
 use crate::epochs::{KnownEpochs, build_probe_id};
 use crate::eviction::Eviction;
-use crate::gossip::{Publisher, Subscriber, get_local_range};
+use crate::gossip::{Publisher, Subscriber, get_local_keys};
 use crate::guest::Guest;
 use crate::host_lag::HostLag;
 use crate::index_checks::IndexChecks;
+use crate::key_set::KeySet;
+use crate::move_delay::MoveDelay;
 use crate::outbox::Outbox;
 use crate::plan::rank::PeerClass;
 use crate::pull::Pulls;
@@ -30,8 +32,6 @@ use crate::summary::Totals;
 use crate::table::SegmentTable;
 use crate::{DeleteReason, ReplicaConfig, ReplicaInput, ReplicaOutput};
 
-/// Copies move only after no peer has joined for this long, so that they move once.
-const MOVE_DELAY: Duration = Duration::from_secs(30);
 /// A joining peer subscribes after its view has been unchanged for this long. A partial view has a
 /// wide range and distant neighbors, whose snapshots would be discarded moments later.
 const JOIN_QUIET_PERIOD: Duration = Duration::from_millis(200);
@@ -76,14 +76,16 @@ pub struct ReplicaControl {
     start_deadline: Deadline,
     /// The segments that may still start before that.
     remaining_start_count: u32,
-    /// The keys from the predecessor to the local peer.
-    nearest_range: KeyRange,
+    /// The keys whose next position clockwise is a local one.
+    nearest_range: KeySet,
     /// The keys whose swarms include the local peer, unless it is detached.
-    member_range: KeyRange,
+    member_range: KeySet,
+    /// The number of local positions that the ranges are for.
+    position_count: usize,
     /// The local peer is outside the ring: a guest of every swarm, which receives no gossip.
     is_detached: bool,
     is_unreachable: bool,
-    pub(crate) move_time: BootTime,
+    pub(crate) move_delay: MoveDelay,
     /// The segments whose decision depends on peers without a record.
     pub(crate) waiting_segments: FixedBitSet,
     /// The segments for which a leaving local peer is needed as a source.
@@ -131,11 +133,12 @@ impl ReplicaControl {
             lag: HostLag::default(),
             start_deadline: Deadline::default(),
             remaining_start_count: 0,
-            nearest_range: KeyRange::ALL,
-            member_range: KeyRange::ALL,
+            nearest_range: KeySet::from_ranges([KeyRange::ALL]),
+            member_range: KeySet::from_ranges([KeyRange::ALL]),
+            position_count: view.local().get_positions().count(),
             is_detached: false,
             is_unreachable: false,
-            move_time: now + MOVE_DELAY,
+            move_delay: MoveDelay::default(),
             waiting_segments: FixedBitSet::new(),
             segments_at_risk: FixedBitSet::new(),
             exit_time: None,
@@ -369,12 +372,7 @@ impl ReplicaControl {
     fn handle_ring_event(&mut self, now: BootTime, view: &View, event: RingEvent) {
         match event {
             RingEvent::Up(peer) | RingEvent::Restarted(peer) => {
-                // A neighbor that replaces a departed one at the edge of the view is not a join.
-                if get_local_range(view, SWARM_PEERS_PER_SIDE + 2)
-                    .contains(peer.peer_id().ring_key())
-                {
-                    self.move_time = now + MOVE_DELAY;
-                }
+                self.move_delay.record_join(now, view, peer.get_positions());
                 self.publisher.add_neighbor(peer.contact, &mut self.outbox);
                 self.subscribe_to_neighbor(now, peer);
             }
@@ -385,12 +383,24 @@ impl ReplicaControl {
                 self.subscriber.remove_neighbor(now, peer.peer_id(), is_live);
             }
             RingEvent::Changed(peer) => {
+                let positions = peer.get_positions();
+                let link = self.subscriber.find_link(peer.peer_id());
+                let has_same_positions = link.is_none_or(|it| it.peer.get_positions() == positions);
                 self.publisher.set_contact(peer.contact);
                 self.subscribe_to_neighbor(now, peer);
-                // The view may already include later events.
-                return self.view_deadline.schedule(now);
+                if has_same_positions {
+                    // The view may already include later events.
+                    return self.view_deadline.schedule(now);
+                }
+                self.move_delay.record_join(now, view, positions);
             }
-            RingEvent::LocalChanged => return self.handle_local_change(now, view),
+            RingEvent::LocalChanged => {
+                self.handle_local_change(now, view);
+                let position_count = view.local().get_positions().count();
+                if std::mem::replace(&mut self.position_count, position_count) == position_count {
+                    return;
+                }
+            }
             RingEvent::Suspected => return self.schedule_news(now),
             RingEvent::StabilityChanged(_) => {}
             RingEvent::CloneDetected { .. } => return,
@@ -409,18 +419,17 @@ impl ReplicaControl {
 
     /// Queues the segments that have entered or left a range of the local peer.
     fn update_ranges(&mut self, now: BootTime, view: &View) {
-        let [after, last] =
-            [view.get_predecessor_id(), view.local().peer_id()].map(PeerId::ring_key);
         let ranges = [
-            (&mut self.member_range, get_local_range(view, SWARM_PEERS_PER_SIDE)),
-            (&mut self.nearest_range, KeyRange { after, last }),
+            (&mut self.member_range, get_local_keys(view, SWARM_PEERS_PER_SIDE)),
+            (&mut self.nearest_range, KeySet::from_ranges(view.list_nearest_ranges())),
         ];
         for (current, range) in ranges {
             let previous = std::mem::replace(current, range);
-            for keys in [range.subtract(Some(previous)), previous.subtract(Some(range))].concat() {
+            for keys in current.list_differences(&previous) {
                 self.table.defer_keys(keys);
             }
         }
+        self.move_delay.update_ranges(now, view);
         self.subscriber.update_range(now, view);
     }
 
@@ -485,7 +494,8 @@ impl ReplicaControl {
             self.subscriber.set_epochs(sender_id, message.epochs);
         }
         match message.body {
-            ReplicaBody::Subscribe { stream_id, range } => {
+            ReplicaBody::Subscribe { stream_id, range, extra_ranges } => {
+                let range = KeySet::from_message(range, extra_ranges);
                 self.publisher.handle_subscribe(now, sender_id, stream_id, range, &mut self.outbox);
             }
             ReplicaBody::Update(update) => {

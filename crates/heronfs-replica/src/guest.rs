@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use heronfs_proto::{BootTime, Contact, RingKey};
+use heronfs_proto::{BootTime, RingContact, RingKey};
 use heronfs_ring::{SWARM_PEERS_PER_SIDE, View};
 
 use crate::backoff::Deadline;
@@ -58,10 +58,12 @@ impl Guest {
     ///
     /// Two swarms that overlap contain the swarm of every key between them, so the lookups skip to
     /// the last key whose swarm overlaps this one.
-    fn find_next_key(&self, key: RingKey, members: &[Contact]) -> Option<RingKey> {
+    fn find_next_key(&self, key: RingKey, members: &[RingContact]) -> Option<RingKey> {
         let mut distances: Vec<_> = members
             .iter()
-            .map(|member| key.clockwise_distance_to(member.peer_id.ring_key()))
+            .filter_map(|it| {
+                it.get_positions().list_keys().map(|it| key.clockwise_distance_to(it)).min()
+            })
             .collect();
         distances.sort_unstable();
         distances.truncate(SWARM_PEERS_PER_SIDE.min(distances.len() / 2));
@@ -100,10 +102,11 @@ impl ReplicaControl {
         now: BootTime,
         view: &View,
         key: RingKey,
-        members: &[Contact],
+        members: &[RingContact],
     ) {
         let (guest, local) = (&mut self.guest, view.local());
-        for &member in members.iter().filter(|member| member.peer_id != local.peer_id()) {
+        let contacts = members.iter().map(|member| member.contact);
+        for member in contacts.filter(|member| member.peer_id != local.peer_id()) {
             if self.publisher.add_host(now, local, member, &mut self.outbox) {
                 guest.round_interval = Duration::ZERO;
             }

@@ -5,8 +5,8 @@ use heronfs_proto::index::BlobStatus;
 use heronfs_proto::replica::ReplicaMessage;
 use heronfs_proto::transfer::TrafficClass;
 use heronfs_proto::{
-    ChunkBitmap, ChunkId, Contact, Epochs, Hash, PeerId, RingKey, SegmentHashes, SegmentId,
-    VolumeId,
+    ChunkBitmap, ChunkId, Contact, Epochs, Hash, PeerId, RingContact, RingKey, SegmentHashes,
+    SegmentId, VolumeId,
 };
 use heronfs_ring::RingEvent;
 
@@ -51,7 +51,7 @@ pub enum ReplicaInput {
     /// [`crate::ReplicaControl::accept_answer`] accepts. Ask it after each check that gives no status.
     VolumeDeleted(VolumeId),
     /// Ends a [`ReplicaOutput::LookUpSwarm`], with all members; empty if the lookup failed.
-    SwarmFound(RingKey, Vec<Contact>),
+    SwarmFound(RingKey, Vec<RingContact>),
 }
 
 /// An action for the owner of a [`crate::ReplicaControl`].

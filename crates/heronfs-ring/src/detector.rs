@@ -4,7 +4,8 @@
 //! one of its own probes times out it *sweeps*: it probes every neighbor and names its suspects,
 //! which the receivers then probe themselves. The nearest live peer on each side of a failed peer
 //! always sweeps, so every neighbor is told, however many adjacent peers fail together. No peer
-//! adopts another's verdict, so there is no rumor to refute.
+//! adopts another's verdict, so there is no rumor to refute. A peer with several positions sweeps
+//! only the windows in which it is responsible for the suspect.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -54,7 +55,8 @@ struct Probe {
 #[derive(Debug, Default)]
 pub(crate) struct Verdicts {
     pub has_new_suspect: bool,
-    pub needs_sweep: bool,
+    /// The new suspects whose neighbors must be told.
+    pub sweep_ids: Vec<PeerId>,
     pub failed_ids: Vec<PeerId>,
 }
 
@@ -190,7 +192,8 @@ impl FailureDetector {
             } else {
                 probe.is_suspected = true;
                 verdicts.has_new_suspect = true;
-                verdicts.needs_sweep |= probe.is_announced || adjacent_ids.contains(peer_id);
+                let needs_sweep = probe.is_announced || adjacent_ids.contains(peer_id);
+                verdicts.sweep_ids.extend(needs_sweep.then_some(*peer_id));
             }
         }
         verdicts

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use heronfs_proto::control::Target;
-use heronfs_proto::{BootTime, Contact, PeerId};
+use heronfs_proto::{BootTime, Contact, PeerId, RingContact};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
@@ -31,13 +31,20 @@ const RECENT_LOSS_DURATION: Duration = Duration::from_secs(60);
 const LOST_PROBE_INTERVAL: Duration = Duration::from_secs(5);
 /// A candidate that has not answered is not probed again within this period.
 const CANDIDATE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
-/// Candidates above this number within that period wait for a later exchange.
+/// Candidates above this number, for each local position, within that period wait for a later exchange.
 const MAX_CANDIDATE_COUNT: usize = 2 * MAX_NEIGHBOR_COUNT;
 
 #[derive(Debug)]
 struct LostPeer {
-    contact: Contact,
+    peer: RingContact,
     probe_count: u32,
+}
+
+/// The schedule of the exchanges of neighbor lists around one local position.
+#[derive(Clone, Copy, Debug)]
+struct Exchange {
+    due_at: BootTime,
+    interval: Duration,
 }
 
 #[derive(Debug)]
@@ -45,8 +52,8 @@ pub(crate) struct Discovery {
     pub seeds: Vec<SocketAddr>,
     next_seed_search_at: BootTime,
     seed_interval: Duration,
-    next_exchange_at: BootTime,
-    exchange_interval: Duration,
+    /// One for each window of the view.
+    exchanges: Vec<Exchange>,
     /// Former near neighbors in probe order, at most [`MAX_NEIGHBOR_COUNT`].
     lost_peers: VecDeque<LostPeer>,
     last_loss_at: BootTime,
@@ -60,8 +67,7 @@ impl Discovery {
             seeds,
             next_seed_search_at: now,
             seed_interval: MIN_SEED_INTERVAL,
-            next_exchange_at: now + MAX_EXCHANGE_INTERVAL,
-            exchange_interval: MAX_EXCHANGE_INTERVAL,
+            exchanges: Vec::new(),
             lost_peers: VecDeque::new(),
             last_loss_at: now,
             last_lost_probe_at: now,
@@ -70,28 +76,38 @@ impl Discovery {
     }
 
     pub fn poll_timeout(&self) -> BootTime {
-        self.next_exchange_at.min(self.next_seed_search_at)
+        self.exchanges.iter().map(|it| it.due_at).fold(self.next_seed_search_at, BootTime::min)
     }
 
-    /// Schedules an exchange of neighbor lists, because the view has changed.
-    pub fn record_change(&mut self, now: BootTime) {
-        self.exchange_interval = MIN_EXCHANGE_INTERVAL;
-        self.next_exchange_at = self.next_exchange_at.min(now + MIN_EXCHANGE_INTERVAL);
+    pub fn set_window_count(&mut self, now: BootTime, window_count: usize) {
+        let interval = MAX_EXCHANGE_INTERVAL;
+        self.exchanges.resize(window_count, Exchange { due_at: now + interval, interval });
     }
 
-    /// Returns whether an exchange is due, and schedules the next one if so.
-    pub fn take_due_exchange(&mut self, now: BootTime) -> bool {
-        let is_due = now >= self.next_exchange_at;
-        if is_due {
-            self.exchange_interval = MAX_EXCHANGE_INTERVAL.min(self.exchange_interval * 2);
-            self.next_exchange_at = now + self.exchange_interval;
+    /// Schedules an exchange of neighbor lists in each of these windows, because it has changed.
+    pub fn record_change(
+        &mut self,
+        now: BootTime,
+        window_indexes: impl IntoIterator<Item = usize>,
+    ) {
+        for index in window_indexes {
+            let exchange = &mut self.exchanges[index];
+            exchange.interval = MIN_EXCHANGE_INTERVAL;
+            exchange.due_at = exchange.due_at.min(now + MIN_EXCHANGE_INTERVAL);
         }
-        is_due
     }
 
-    /// Returns whether the view was unchanged between the last two exchanges.
+    /// Returns a window whose exchange is due, and schedules its next one.
+    pub fn take_due_exchange(&mut self, now: BootTime) -> Option<usize> {
+        let index = self.exchanges.iter().position(|exchange| now >= exchange.due_at)?;
+        let interval = MAX_EXCHANGE_INTERVAL.min(self.exchanges[index].interval * 2);
+        self.exchanges[index] = Exchange { due_at: now + interval, interval };
+        Some(index)
+    }
+
+    /// Returns whether the first window was unchanged between its last two exchanges.
     pub fn is_view_quiet(&self) -> bool {
-        self.exchange_interval > MIN_EXCHANGE_INTERVAL * 2
+        self.exchanges[0].interval > MIN_EXCHANGE_INTERVAL * 2
     }
 
     /// Returns the seeds through which to search for the local position now.
@@ -128,15 +144,15 @@ impl Discovery {
         unknown_seeds.sample(random, seed_count).map(|&&seed| seed).collect()
     }
 
-    pub fn add_lost_peer(&mut self, now: BootTime, contact: Contact) {
-        self.remove_lost_peer(contact.peer_id);
+    pub fn add_lost_peer(&mut self, now: BootTime, peer: RingContact) {
+        self.remove_lost_peer(peer.contact.peer_id);
         self.lost_peers.truncate(MAX_NEIGHBOR_COUNT - 1);
-        self.lost_peers.push_front(LostPeer { contact, probe_count: 0 });
+        self.lost_peers.push_front(LostPeer { peer, probe_count: 0 });
         self.last_loss_at = now;
     }
 
     pub fn remove_lost_peer(&mut self, peer_id: PeerId) {
-        self.lost_peers.retain(|lost_peer| lost_peer.contact.peer_id != peer_id);
+        self.lost_peers.retain(|lost_peer| lost_peer.peer.contact.peer_id != peer_id);
     }
 
     /// Returns the lost peer to probe at this tick. Forgets those that would not be near neighbors.
@@ -147,16 +163,17 @@ impl Discovery {
             return None;
         }
         self.last_lost_probe_at = now;
-        self.lost_peers.retain(|lost_peer| view.is_in_near_range(lost_peer.contact.peer_id));
-        let LostPeer { contact, probe_count } = self.lost_peers.pop_front()?;
-        self.lost_peers.push_back(LostPeer { contact, probe_count: probe_count.wrapping_add(1) });
+        self.lost_peers.retain(|lost_peer| view.is_in_near_range(lost_peer.peer.get_positions()));
+        let LostPeer { peer, probe_count } = self.lost_peers.pop_front()?;
+        self.lost_peers.push_back(LostPeer { peer, probe_count: probe_count.wrapping_add(1) });
         // Addresses may have been reassigned among peers, so every second probe accepts any peer.
-        Some(if probe_count % 2 == 0 { contact.into() } else { contact.address.into() })
+        Some(if probe_count % 2 == 0 { peer.contact.into() } else { peer.contact.address.into() })
     }
 
     /// Returns whether to probe `contact`, which a neighbor list named.
     pub fn admit_candidate(&mut self, now: BootTime, contact: Contact) -> bool {
-        let is_admitted = self.candidate_probed_at.len() < MAX_CANDIDATE_COUNT
+        let is_admitted = self.candidate_probed_at.len()
+            < MAX_CANDIDATE_COUNT * self.exchanges.len()
             && !self.candidate_probed_at.contains_key(&contact);
         if is_admitted {
             self.candidate_probed_at.insert(contact, now);

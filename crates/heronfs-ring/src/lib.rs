@@ -7,21 +7,24 @@ mod detector;
 mod discovery;
 mod long_links;
 mod output;
+mod points;
 mod reachability;
 mod ring;
 mod stability;
+mod swarm;
 mod view;
 
 pub use heronfs_proto::ring::{PeerInfo, RingMessage};
 pub use output::{ConnectionFailure, DownReason, RingEvent, RingOutput};
 pub use ring::{Ring, RingConfig};
-pub use view::{Swarm, View};
+pub use swarm::Swarm;
+pub use view::View;
 
 /// The number of nearest live peers on each side that are neighbors.
 pub const NEAR_NEIGHBORS_PER_SIDE: usize = 20;
 /// The number of distant neighbors that serve only for routing.
 pub const MAX_LONG_LINK_COUNT: usize = 8;
-/// No peer has more neighbors, long links included.
+/// No peer with one position has more neighbors, long links included.
 pub const MAX_NEIGHBOR_COUNT: usize = 2 * NEAR_NEIGHBORS_PER_SIDE + MAX_LONG_LINK_COUNT;
 /// The number of nearest live peers on each side of a key that form its swarm.
 pub const SWARM_PEERS_PER_SIDE: usize = 10;

@@ -40,7 +40,7 @@ impl Slot {
     fn get_error(&self) -> u64 {
         self.peer
             .as_ref()
-            .map_or(u64::MAX, |peer| self.target.distance_to(peer.peer_id().ring_key()))
+            .map_or(u64::MAX, |peer| peer.get_positions().measure_distance(self.target))
     }
 }
 
@@ -85,9 +85,9 @@ impl LongLinks {
     /// Makes `peer`, which is not a link, the link of the nearest target if that improves a slot
     /// that is not settled. Returns the former content of that slot.
     pub fn offer_peer(&mut self, peer: &Arc<PeerInfo>) -> Option<Option<Arc<PeerInfo>>> {
-        let key = peer.peer_id().ring_key();
-        let slot = self.slots.iter_mut().min_by_key(|slot| slot.target.distance_to(key))?;
-        let error = slot.target.distance_to(key);
+        let positions = peer.get_positions();
+        let slot = self.slots.iter_mut().min_by_key(|it| positions.measure_distance(it.target))?;
+        let error = positions.measure_distance(slot.target);
         (!slot.is_settled && error < slot.get_error()).then(|| {
             (slot.is_settled, slot.is_nearest) = (error <= self.tolerance, false);
             slot.peer.replace(peer.clone())

@@ -34,7 +34,7 @@ pub enum RingEvent {
     Down(Arc<PeerInfo>, DownReason),
     /// The neighbor has a new incarnation, and possibly a new address.
     Restarted(Arc<PeerInfo>),
-    /// Another field of the neighbor's [`PeerInfo`] changed.
+    /// Another field of the neighbor's [`PeerInfo`] changed, which may be its number of positions.
     Changed(Arc<PeerInfo>),
     /// The local [`PeerInfo`] changed.
     LocalChanged,
@@ -59,7 +59,7 @@ pub enum DownReason {
     Silent,
     /// It announced its exit, or its address refuses connections.
     Exited,
-    /// It is live, but nearer peers have joined.
+    /// It is live, but nearer peers have joined, or one of the two has given up a position.
     Displaced,
     /// It is live, but has given up its position on the ring.
     Detached,

@@ -23,7 +23,7 @@ pub(crate) struct StabilityTracker {
     missing_ids: BTreeSet<PeerId>,
     /// The view is stable once `missing_ids` has shrunk to this size: a quarter of the original.
     max_missing_count: usize,
-    /// The latest silent failures, at most [`MAX_NEIGHBOR_COUNT`].
+    /// The latest silent failures, at most [`MAX_NEIGHBOR_COUNT`] for each local position.
     lost_at: BTreeMap<PeerId, BootTime>,
 }
 
@@ -52,8 +52,8 @@ impl StabilityTracker {
         self.changed_at = now;
     }
 
-    /// Makes the view unstable after a pause of this process, during which it became stale.
-    pub fn record_pause(&mut self, now: BootTime) {
+    /// Makes the view unstable after a pause of this process, or because it has a new position.
+    pub fn record_staleness(&mut self, now: BootTime) {
         self.unstable_since = Some(now);
         self.changed_at = now;
     }
@@ -65,15 +65,17 @@ impl StabilityTracker {
         now: BootTime,
         silent_ids: impl Iterator<Item = PeerId>,
         responsive_count: usize,
+        position_count: usize,
     ) {
         self.lost_at.retain(|_, lost_at| now - *lost_at < MASS_LOSS_WINDOW);
         for peer_id in silent_ids {
-            if self.lost_at.len() < MAX_NEIGHBOR_COUNT {
+            if self.lost_at.len() < MAX_NEIGHBOR_COUNT * position_count {
                 self.lost_at.insert(peer_id, now);
             }
         }
         // Replacements refill a large ring's view, so half of a full view is also a majority.
-        let is_mass_loss = self.lost_at.len() > responsive_count.min(NEAR_NEIGHBORS_PER_SIDE);
+        let is_mass_loss =
+            self.lost_at.len() > responsive_count.min(NEAR_NEIGHBORS_PER_SIDE * position_count);
         if is_mass_loss && self.missing_ids.len() <= self.max_missing_count {
             let unstable_since = self.unstable_since.or(Some(now));
             *self =

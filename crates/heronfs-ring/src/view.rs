@@ -2,26 +2,69 @@
 
 use std::sync::Arc;
 
+use heronfs_proto::replica::KeyRange;
 use heronfs_proto::ring::PeerInfo;
-use heronfs_proto::{Contact, PeerId, RingKey};
+use heronfs_proto::{Contact, PeerId, RingContact, RingKey, RingPositions};
 
-use crate::{
-    NEAR_NEIGHBORS_PER_SIDE, NEAREST_CONTACT_COUNT, PLACEMENT_PEERS_PER_SIDE, SWARM_PEERS_PER_SIDE,
-};
+use crate::points::{PeerIndex, Point, Points, SIDES, Side};
+use crate::{MAX_LONG_LINK_COUNT, NEAR_NEIGHBORS_PER_SIDE, NEAREST_CONTACT_COUNT, Swarm};
 
 /// The local peer, its near neighbors and its long links.
+///
+/// Each local position has a *window*: the arc that reaches the 20 nearest other peers on each side.
+/// A near neighbor has a position in a window, and is in the view once however many it has.
 #[derive(Clone, Debug)]
 pub struct View {
     local: Arc<PeerInfo>,
-    /// The local peer and its near neighbors, sorted by ID.
-    near: Vec<Arc<PeerInfo>>,
-    /// The IDs of `near`, so that a search reads contiguous memory.
-    near_ids: Vec<PeerId>,
-    pub(crate) long_links: Vec<Contact>,
+    /// The local peer and its near neighbors, also with their positions outside the windows.
+    near: Points,
+    /// One for each local position, in the order of their indexes.
+    windows: Vec<Window>,
+    pub(crate) long_links: Vec<RingContact>,
     /// The neighbors that have missed a probe.
     pub(crate) suspect_ids: Vec<PeerId>,
     pub(crate) is_stable: bool,
     pub(crate) is_address_confirmed: bool,
+}
+
+/// The surroundings of one local position.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Window {
+    /// The local position.
+    center: Point,
+    /// Its index among the points.
+    index: usize,
+    /// The nearest other peer on each side. Both are the local peer if it has no neighbor.
+    pub adjacent_ids: [PeerId; 2],
+    /// The farthest points, counterclockwise and clockwise, or `None` if there is room for more.
+    ends: Option<[Point; 2]>,
+}
+
+impl Window {
+    pub fn get_key(&self) -> RingKey {
+        self.center.get_key()
+    }
+
+    /// Returns the keys of the farthest near neighbors, counterclockwise and clockwise, or `None`
+    /// if there is room for more.
+    pub fn get_range(&self) -> Option<(RingKey, RingKey)> {
+        self.ends.map(|[first, last]| (first.get_key(), last.get_key()))
+    }
+
+    pub fn contains_point(&self, value: u128) -> bool {
+        self.ends.is_none_or(|[first, last]| {
+            value.wrapping_sub(first.value) <= last.value.wrapping_sub(first.value)
+        })
+    }
+
+    pub fn contains(&self, positions: RingPositions) -> bool {
+        positions.list_points().any(|value| self.contains_point(value))
+    }
+
+    /// Returns the index of the point before whose gap a walk to `side` starts.
+    fn get_start_index(&self, side: Side) -> usize {
+        self.index + usize::from(side == Side::Clockwise)
+    }
 }
 
 impl View {
@@ -29,20 +72,17 @@ impl View {
     /// links. `peers` may include `local`. Tests of other components use it instead of a ring.
     pub fn from_peers(local: PeerInfo, peers: impl IntoIterator<Item = PeerInfo>) -> Self {
         let local = Arc::new(local);
+        let others = peers.into_iter().filter(|it| it.peer_id() != local.peer_id() && !it.detached);
         let mut view = Self {
-            near: vec![local.clone()],
-            near_ids: vec![local.peer_id()],
+            near: Points::from_peers(others.map(Arc::new).chain([local.clone()]).collect()),
             local,
+            windows: Vec::new(),
             long_links: Vec::new(),
             suspect_ids: Vec::new(),
             is_stable: true,
             is_address_confirmed: true,
         };
-        for peer in peers {
-            if peer.peer_id() != view.local.peer_id() && !peer.detached {
-                view.insert_near(Arc::new(peer));
-            }
-        }
+        view.update_windows();
         view
     }
 
@@ -65,22 +105,27 @@ impl View {
 
     /// Returns the near neighbors in ID order, those that are leaving included.
     pub fn list_neighbors(&self) -> impl Iterator<Item = &Arc<PeerInfo>> + Clone {
-        self.near.iter().filter(|peer| !Arc::ptr_eq(peer, &self.local))
+        self.list_peers().filter(|peer| !Arc::ptr_eq(peer, &self.local))
     }
 
     /// Returns the long links.
-    pub fn list_long_links(&self) -> &[Contact] {
+    pub fn list_long_links(&self) -> &[RingContact] {
         &self.long_links
     }
 
     /// Returns the number of near neighbors and long links.
     pub fn count_neighbors(&self) -> usize {
-        self.near.len() - 1 + self.long_links.len()
+        self.near.list_peers().len() - 1 + self.long_links.len()
+    }
+
+    /// Returns the bound on [`Self::count_neighbors`]: 48, and 40 for each extra position.
+    pub fn get_neighbor_limit(&self) -> usize {
+        2 * NEAR_NEIGHBORS_PER_SIDE * self.windows.len() + MAX_LONG_LINK_COUNT
     }
 
     /// Returns the near neighbor or the local peer that has `peer_id`.
     pub fn get_peer(&self, peer_id: PeerId) -> Option<&Arc<PeerInfo>> {
-        self.near_ids.binary_search(&peer_id).ok().map(|index| &self.near[index])
+        self.near.find_owner(peer_id).map(|owner| self.near.get_owner(owner))
     }
 
     /// Returns whether the neighbor has missed a probe. It is still a member of its swarms, but
@@ -91,16 +136,44 @@ impl View {
 
     /// Returns the swarm of `key` if the local peer is a member. Only a member knows all members.
     pub fn get_swarm(&self, key: RingKey) -> Option<Swarm<'_>> {
-        let successor_index = self.near_ids.partition_point(|peer_id| peer_id.ring_key() < key);
-        let swarm = Swarm { view: self, successor_index };
+        let swarm = Swarm::new(&self.near, self.near.find_key_successor(key));
         (!self.local.detached && swarm.contains(self.local.peer_id())).then_some(swarm)
+    }
+
+    /// Returns for each local position the keys whose swarms it is in, if `radius` is
+    /// [`crate::SWARM_PEERS_PER_SIDE`]. A larger `radius`, below 20, adds that many peers on each side.
+    pub fn list_member_ranges(&self, radius: usize) -> impl Iterator<Item = KeyRange> {
+        self.windows.iter().map(move |window| {
+            let find_range = || {
+                let (left_count, after) = self.walk_window(window, SIDES[0]).nth(radius - 1)?;
+                // A swarm that reached the end of the window would have 21 peers.
+                let (end_count, _) =
+                    self.walk_window(window, SIDES[1]).nth(NEAR_NEIGHBORS_PER_SIDE - 1)?;
+                let mut inward = self.near.list_distinct(window.index + 1 + end_count, SIDES[0]);
+                let (inward_count, last) = inward.nth(NEAR_NEIGHBORS_PER_SIDE - radius - 1)?;
+                let gap_count = left_count + 1 + end_count - inward_count;
+                (gap_count < self.near.count_points())
+                    .then_some(KeyRange { after: after.get_key(), last: last.get_key() })
+            };
+            find_range().unwrap_or(KeyRange::ALL)
+        })
+    }
+
+    /// Returns for each local position the keys from the previous position of any peer to it.
+    pub fn list_nearest_ranges(&self) -> impl Iterator<Item = KeyRange> {
+        self.windows.iter().map(|window| {
+            let previous = self.near.list_points(window.index, Side::Counterclockwise).next();
+            KeyRange { after: previous.unwrap_or(window.center).get_key(), last: window.get_key() }
+        })
     }
 
     /// Returns the answer to one step of a lookup: the [`NEAREST_CONTACT_COUNT`] unsuspected
     /// neighbors nearest to `key`, nearest first, without the local peer.
-    pub fn list_nearest(&self, key: RingKey) -> Vec<Contact> {
-        let mut contacts: Vec<_> = self.list_responsive_contacts().collect();
-        contacts.sort_unstable_by_key(|contact| key.distance_to(contact.peer_id.ring_key()));
+    pub fn list_nearest(&self, key: RingKey) -> Vec<RingContact> {
+        let mut contacts = self.list_around(key, NEAREST_CONTACT_COUNT, self.local.peer_id());
+        let long_links = self.long_links.iter();
+        contacts.extend(long_links.filter(|link| !self.is_suspected(link.contact.peer_id)));
+        contacts.sort_by_cached_key(|it| it.get_positions().measure_distance(key));
         contacts.truncate(NEAREST_CONTACT_COUNT);
         contacts
     }
@@ -108,143 +181,160 @@ impl View {
     /// Estimates the number of live peers from the density of the near neighbors. It is exact
     /// below 41 peers, and has a standard deviation of about 16% above.
     pub fn estimate_peer_count(&self) -> usize {
-        match self.get_near_range() {
-            None => self.near.len(),
-            Some((first_key, last_key)) => {
-                let span = first_key.clockwise_distance_to(last_key).max(1);
-                let gap_count = (self.near.len() - 1) as u128;
-                usize::try_from((gap_count << 64) / u128::from(span)).unwrap_or(usize::MAX)
-            }
-        }
+        let Some([first, last]) = self.windows[0].ends else { return self.near.list_peers().len() };
+        let points = self.near.list_points(self.near.find_successor(first.value), Side::Clockwise);
+        // Each position stands for a share of its peer.
+        let shares = (points.take_while(|point| point.value != last.value))
+            .map(|point| 1.0 / self.near.get_owner(point.owner).get_positions().count() as f64);
+        let span = first.get_key().clockwise_distance_to(last.get_key()).max(1);
+        (shares.sum::<f64>() * (u64::MAX as f64 / span as f64)) as usize
     }
 
     /// Returns the local peer and its near neighbors, in ID order.
     pub fn list_peers(&self) -> impl Iterator<Item = &Arc<PeerInfo>> + Clone {
-        self.near.iter()
+        self.near.list_peers().iter()
     }
 
     /// Returns the near neighbors, then the long links.
     pub fn list_contacts(&self) -> impl Iterator<Item = Contact> {
-        self.list_neighbors().map(|peer| peer.contact).chain(self.long_links.iter().copied())
+        let long_links = self.long_links.iter().map(|link| link.contact);
+        self.list_neighbors().map(|peer| peer.contact).chain(long_links)
     }
 
-    pub(crate) fn list_responsive_contacts(&self) -> impl Iterator<Item = Contact> {
-        self.list_contacts().filter(|contact| !self.is_suspected(contact.peer_id))
+    /// Returns the `count_per_side` unsuspected near neighbors on each side of `key`, other than
+    /// `excluded_id`, in clockwise order from `key`.
+    pub(crate) fn list_around(
+        &self,
+        key: RingKey,
+        count_per_side: usize,
+        excluded_id: PeerId,
+    ) -> Vec<RingContact> {
+        let index = self.near.find_key_successor(key);
+        let [mut before, mut owners] = SIDES.map(|side| {
+            let owners = self.near.list_distinct(index, side).map(|(_, point)| point.owner);
+            let is_listed = |&owner: &PeerIndex| {
+                let peer_id = self.near.get_owner(owner).peer_id();
+                ![excluded_id, self.local.peer_id()].contains(&peer_id)
+                    && !self.is_suspected(peer_id)
+            };
+            Vec::from_iter(owners.filter(is_listed).take(count_per_side))
+        });
+        before.retain(|owner| !owners.contains(owner));
+        owners.extend(before.into_iter().rev());
+        owners.into_iter().map(|owner| self.near.get_owner(owner).get_ring_contact()).collect()
     }
 
     /// Returns the unsuspected neighbor nearest to `key`.
     pub(crate) fn find_nearest(&self, key: RingKey) -> Option<Contact> {
-        let contacts = self.list_responsive_contacts();
-        contacts.min_by_key(|contact| key.distance_to(contact.peer_id.ring_key()))
+        self.list_nearest(key).first().map(|nearest| nearest.contact)
     }
 
-    /// Returns the nearest peer counterclockwise, or the local peer if it has no neighbor.
-    pub fn get_predecessor_id(&self) -> PeerId {
-        self.get_adjacent_ids()[0]
+    pub(crate) fn list_windows(&self) -> &[Window] {
+        &self.windows
     }
 
-    /// Returns the predecessor and the successor. Both are the local peer if it has no neighbor.
-    pub(crate) fn get_adjacent_ids(&self) -> [PeerId; 2] {
-        [-1, 1].map(|offset| self.near_ids[self.get_index_at_offset(offset)])
+    /// Returns the indexes of the windows that contain one of `positions`.
+    pub(crate) fn list_window_indexes(&self, positions: RingPositions) -> Vec<usize> {
+        (0..self.windows.len()).filter(|&index| self.windows[index].contains(positions)).collect()
     }
 
-    /// Returns whether `peer_id` is, or would become, a near neighbor.
-    pub(crate) fn is_in_near_range(&self, peer_id: PeerId) -> bool {
-        self.get_farthest_ids().is_none_or(|[first_id, last_id]| {
-            peer_id.0.wrapping_sub(first_id.0) <= last_id.0.wrapping_sub(first_id.0)
-        })
+    /// Returns the near neighbors in one window, in ID order.
+    pub(crate) fn list_window_peers(&self, window_index: usize) -> Vec<&Arc<PeerInfo>> {
+        let window = &self.windows[window_index];
+        let list_side = |side| self.walk_window(window, side).take(NEAR_NEIGHBORS_PER_SIDE);
+        let mut owners = Vec::from_iter(SIDES.into_iter().flat_map(list_side).map(|it| it.1.owner));
+        owners.sort_unstable();
+        owners.dedup();
+        owners.into_iter().map(|owner| self.near.get_owner(owner)).collect()
     }
 
-    pub(crate) fn set_local(&mut self, local: Arc<PeerInfo>) {
+    /// Returns the near neighbors in one window, then the long links if it is the first.
+    pub(crate) fn list_window_contacts(&self, window_index: usize) -> Vec<Contact> {
+        let long_links = self.long_links.iter().filter(|_| window_index == 0);
+        let peers = self.list_window_peers(window_index).into_iter();
+        peers.map(|peer| peer.contact).chain(long_links.map(|link| link.contact)).collect()
+    }
+
+    /// Returns the nearest other peer on each side of each local position.
+    pub(crate) fn list_adjacent_ids(&self) -> Vec<PeerId> {
+        self.windows.iter().flat_map(|window| window.adjacent_ids).collect()
+    }
+
+    /// Returns whether the first position after the ID `peer_id` is a local one.
+    pub(crate) fn is_successor_of(&self, peer_id: PeerId) -> bool {
+        let index = self.near.find_successor(peer_id.0);
+        let successor = self.near.list_points(index, Side::Clockwise).next();
+        successor.is_some_and(|point| Arc::ptr_eq(self.near.get_owner(point.owner), &self.local))
+    }
+
+    /// Returns whether the peer with `positions` is, or would become, a near neighbor.
+    pub fn is_in_near_range(&self, positions: RingPositions) -> bool {
+        self.windows.iter().any(|window| window.contains(positions))
+    }
+
+    /// Replaces the local peer. Returns the neighbors that no window contains any more.
+    pub(crate) fn set_local(&mut self, local: Arc<PeerInfo>) -> Vec<Arc<PeerInfo>> {
         self.local = local.clone();
-        self.insert_near(local);
+        self.insert_near(local)
     }
 
     pub(crate) fn remove_near(&mut self, peer_id: PeerId) -> Option<Arc<PeerInfo>> {
-        let index = self.near_ids.binary_search(&peer_id).ok()?;
-        self.near_ids.remove(index);
-        Some(self.near.remove(index))
+        let removed_owner = self.near.find_owner(peer_id)?;
+        let removed = self.near.retain_peers(|owner| owner != removed_owner).pop();
+        self.locate_windows();
+        removed
     }
 
-    /// Returns the keys of the farthest near neighbors, counterclockwise and clockwise, or `None`
-    /// if there is room for more.
-    pub(crate) fn get_near_range(&self) -> Option<(RingKey, RingKey)> {
-        self.get_farthest_ids().map(|[first_id, last_id]| (first_id.ring_key(), last_id.ring_key()))
+    /// Adds or replaces a near neighbor. Returns the peers that no longer fit, which may include `peer`.
+    pub(crate) fn insert_near(&mut self, peer: Arc<PeerInfo>) -> Vec<Arc<PeerInfo>> {
+        if self.near.insert_peer(peer) { self.update_windows() } else { Vec::new() }
     }
 
-    fn get_farthest_ids(&self) -> Option<[PeerId; 2]> {
-        let side = NEAR_NEIGHBORS_PER_SIDE as isize;
-        (self.near.len() > 2 * NEAR_NEIGHBORS_PER_SIDE)
-            .then(|| [-side, side].map(|offset| self.near_ids[self.get_index_at_offset(offset)]))
+    /// Returns the first point of each other peer from the center of `window` outward, after the
+    /// number of points that lie between the two.
+    fn walk_window(&self, window: &Window, side: Side) -> impl Iterator<Item = (usize, Point)> {
+        let local_owner = window.center.owner;
+        let points = self.near.list_distinct(window.get_start_index(side), side);
+        points.filter(move |(_, point)| point.owner != local_owner)
     }
 
-    /// Returns the index in `near` of the peer `offset` positions clockwise of the local peer.
-    fn get_index_at_offset(&self, offset: isize) -> usize {
-        let local_index = self.near_ids.partition_point(|&id| id < self.local.peer_id());
-        (local_index as isize + offset).rem_euclid(self.near.len() as isize) as usize
-    }
-
-    /// Adds or replaces a near neighbor. Returns the peer that no longer fits, which may be `peer`.
-    pub(crate) fn insert_near(&mut self, peer: Arc<PeerInfo>) -> Option<Arc<PeerInfo>> {
-        match self.near_ids.binary_search(&peer.peer_id()) {
-            Ok(index) => self.near[index] = peer,
-            Err(index) => {
-                self.near_ids.insert(index, peer.peer_id());
-                self.near.insert(index, peer);
-            }
+    /// Recomputes the windows, and removes and returns the peers outside them.
+    fn update_windows(&mut self) -> Vec<Arc<PeerInfo>> {
+        let is_near = self.locate_windows();
+        let displaced = self.near.retain_peers(|owner| is_near[owner as usize]);
+        if !displaced.is_empty() {
+            self.locate_windows();
         }
-        (self.near.len() > 2 * NEAR_NEIGHBORS_PER_SIDE + 1).then(|| {
-            let index = self.get_index_at_offset(NEAR_NEIGHBORS_PER_SIDE as isize + 1);
-            self.near_ids.remove(index);
-            self.near.remove(index)
-        })
-    }
-}
-
-/// The swarm of one key, as a member sees it. Peers that are leaving or suspected are members.
-#[derive(Clone, Copy, Debug)]
-pub struct Swarm<'a> {
-    view: &'a View,
-    /// The index in `view.near` of the first peer at or after the key, modulo its length.
-    successor_index: usize,
-}
-
-impl<'a> Swarm<'a> {
-    /// Returns the members, the local peer included, alternating between the two sides of the key
-    /// from the nearest outward.
-    pub fn list_members(self) -> impl Iterator<Item = &'a Arc<PeerInfo>> + Clone {
-        self.list_peers(SWARM_PEERS_PER_SIDE)
+        displaced
     }
 
-    /// Returns the members that pull copies first, in the order of [`Self::list_members`].
-    pub fn list_placement_members(self) -> impl Iterator<Item = &'a Arc<PeerInfo>> + Clone {
-        self.list_peers(PLACEMENT_PEERS_PER_SIDE)
-    }
-
-    /// Returns whether `peer_id` is a member.
-    pub fn contains(self, peer_id: PeerId) -> bool {
-        self.is_within(peer_id, SWARM_PEERS_PER_SIDE)
-    }
-
-    /// Returns whether `peer_id` is one of [`Self::list_placement_members`].
-    pub fn is_placement_member(self, peer_id: PeerId) -> bool {
-        self.is_within(peer_id, PLACEMENT_PEERS_PER_SIDE)
-    }
-
-    fn list_peers(self, peers_per_side: usize) -> impl Iterator<Item = &'a Arc<PeerInfo>> + Clone {
-        let near = &self.view.near;
-        (0..near.len().min(2 * peers_per_side)).map(move |position| {
-            let offset =
-                if position % 2 == 0 { position / 2 } else { near.len() - 1 - position / 2 };
-            &near[(self.successor_index + offset) % near.len()]
-        })
-    }
-
-    fn is_within(self, peer_id: PeerId, peers_per_side: usize) -> bool {
-        let peer_count = self.view.near_ids.len();
-        self.view.near_ids.binary_search(&peer_id).is_ok_and(|index| {
-            let offset = (index + peer_count - self.successor_index) % peer_count;
-            offset < peers_per_side || peer_count - offset <= peers_per_side
-        })
+    /// Recomputes the windows. Returns for each peer whether one contains it.
+    fn locate_windows(&mut self) -> Vec<bool> {
+        let mut is_near = vec![false; self.near.list_peers().len()];
+        let locate_window = |value| {
+            let index = self.near.find_successor(value);
+            let center = self.near.list_points(index, Side::Clockwise).next();
+            let center = center.expect("the view contains the local peer");
+            is_near[center.owner as usize] = true;
+            let adjacent_ids = [self.local.peer_id(); 2];
+            let mut window = Window { center, index, adjacent_ids, ends: None };
+            let [first, last] = [0, 1].map(|side_index| {
+                let points = self.walk_window(&window, SIDES[side_index]);
+                let points = Vec::from_iter(points.take(NEAR_NEIGHBORS_PER_SIDE));
+                points.iter().for_each(|(_, point)| is_near[point.owner as usize] = true);
+                if let Some((_, point)) = points.first() {
+                    window.adjacent_ids[side_index] = self.near.get_owner(point.owner).peer_id();
+                }
+                points.get(NEAR_NEIGHBORS_PER_SIDE - 1).copied()
+            });
+            if let (Some(first), Some(last)) = (first, last)
+                && first.0 + last.0 + 2 < self.near.count_points()
+            {
+                window.ends = Some([first.1, last.1]);
+            }
+            window
+        };
+        self.windows = self.local.get_positions().list_points().map(locate_window).collect();
+        is_near
     }
 }

@@ -10,7 +10,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use heronfs_proto::control::{Answer, CallError, Location, Request, Response, Subject, Target};
-use heronfs_proto::{BootTime, Contact, MIN_COPIES, PeerId, RingKey, SegmentId};
+use heronfs_proto::{BootTime, Contact, ExtraPositions, MIN_COPIES, PeerId, RingKey, SegmentId};
 
 use crate::hedging::{DelayCause, HedgeTimer, MAX_HEDGE_DELAY, RELAY_DELAY_FACTOR};
 use crate::router::{CallClass, Health};
@@ -60,6 +60,8 @@ pub struct Lookup {
     calls: CallSet<Result<Answer, RoutingError>>,
     /// Ordered by distance to `key`.
     candidates: BTreeMap<(u64, Target), Progress>,
+    /// The peers with several positions that the replies have named.
+    extra_positions: ExtraPositions,
     unasked_seeds: Vec<SocketAddr>,
     /// The next relay last.
     unasked_relays: Vec<Target>,
@@ -145,6 +147,7 @@ impl Lookup {
             key: subject.ring_key(),
             calls: CallSet::new(router),
             candidates: BTreeMap::new(),
+            extra_positions: ExtraPositions::default(),
             unasked_seeds: Vec::new(),
             unasked_relays: Vec::new(),
             relay_addresses: BTreeSet::new(),
@@ -236,12 +239,29 @@ impl Lookup {
     }
 
     fn get_candidate_key(&self, target: Target) -> Option<(u64, Target)> {
-        Some((target.peer_id?.ring_key().distance_to(self.key), target))
+        let positions = self.extra_positions.get_positions(target.peer_id?);
+        Some((positions.measure_distance(self.key), target))
+    }
+
+    /// Returns the peers with several positions that the replies have named.
+    pub fn extra_positions(&self) -> &ExtraPositions {
+        &self.extra_positions
+    }
+
+    /// Moves the candidates that are nearer to the key than their IDs.
+    fn add_extra_positions(&mut self, extra_positions: ExtraPositions) {
+        if extra_positions != ExtraPositions::default() {
+            self.extra_positions.merge(extra_positions);
+            for ((_, target), progress) in std::mem::take(&mut self.candidates) {
+                self.set_progress(target, progress);
+            }
+        }
     }
 
     fn add_candidates(&mut self, contacts: Vec<Contact>) {
         for contact in contacts {
-            let distance = contact.peer_id.ring_key().distance_to(self.key);
+            let distance =
+                self.extra_positions.get_positions(contact.peer_id).measure_distance(self.key);
             self.candidates.entry((distance, contact.into())).or_insert(Progress::Unasked);
         }
         while self.candidates.len() > MAX_CANDIDATE_COUNT {
@@ -315,7 +335,8 @@ impl Lookup {
     }
 
     fn handle_location(&mut self, now: BootTime, location: Location) {
-        let Location { responder, nearest, answer, zones } = location;
+        let Location { responder, nearest, answer, zones, extra_positions } = location;
+        self.add_extra_positions(extra_positions);
         self.router.record_zones(zones);
         self.has_reply = true;
         self.router.record_reply(now, responder.into());

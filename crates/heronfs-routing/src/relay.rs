@@ -7,7 +7,7 @@ use std::iter;
 use std::time::Duration;
 
 use heronfs_proto::control::{CallError, Location, Request, Response, Subject};
-use heronfs_proto::{BootTime, Contact};
+use heronfs_proto::{BootTime, Contact, ExtraPositions};
 
 use crate::hedging::MIN_HEDGE_DELAY;
 use crate::{CallId, CallSet, Output, Procedure, Router};
@@ -54,9 +54,9 @@ impl Relay {
         mode: RelayMode,
         location: Location,
     ) -> Self {
-        let get_distance = |contact: &Contact| get_distance(subject, contact);
+        let get_distance = |contact| get_distance(subject, &location.extra_positions, contact);
         let is_nearer =
-            |contact: &Contact| get_distance(contact) < get_distance(&location.responder);
+            |contact: &Contact| get_distance(*contact) < get_distance(location.responder);
         let (first_request, call_count) = match mode {
             RelayMode::Branching => (Request::Resolve(subject), usize::MAX),
             RelayMode::SinglePath => (Request::Forward(subject), 1),
@@ -88,8 +88,8 @@ impl Relay {
     }
 }
 
-fn get_distance(subject: Subject, contact: &Contact) -> u64 {
-    contact.peer_id.ring_key().distance_to(subject.ring_key())
+fn get_distance(subject: Subject, extra_positions: &ExtraPositions, contact: Contact) -> u64 {
+    extra_positions.get_positions(contact.peer_id).measure_distance(subject.ring_key())
 }
 
 impl Procedure for Relay {
@@ -105,10 +105,11 @@ impl Procedure for Relay {
             return;
         }
         if let Ok(Response::Location(reply)) = result {
-            let Location { nearest, answer, zones, .. } = &mut self.location;
+            let Location { nearest, answer, zones, extra_positions, .. } = &mut self.location;
             let nearest_count = nearest.len();
             nearest.extend(reply.nearest);
-            nearest.sort_by_cached_key(|contact| (get_distance(self.subject, contact), *contact));
+            extra_positions.merge(reply.extra_positions);
+            nearest.sort_by_cached_key(|&it| (get_distance(self.subject, extra_positions, it), it));
             nearest.dedup();
             nearest.truncate(nearest_count);
             *zones = reply.zones;

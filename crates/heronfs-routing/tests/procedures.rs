@@ -156,7 +156,13 @@ impl RingModel {
             }
             _ => Answer::Peers(swarm),
         });
-        Location { responder, nearest, answer, zones: Vec::new() }
+        Location {
+            responder,
+            nearest,
+            answer,
+            zones: Vec::new(),
+            extra_positions: Default::default(),
+        }
     }
 
     fn call_index(
@@ -533,6 +539,7 @@ fn answer_with_isolated_seed(ring: &RingModel, target: Target, request: &Request
         nearest: vec![responder],
         answer: Some(Answer::Peers(peers)),
         zones: Vec::new(),
+        extra_positions: Default::default(),
     };
     (ROUND_TRIP, Ok(Response::Location(location)))
 }

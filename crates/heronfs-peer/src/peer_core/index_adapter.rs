@@ -8,7 +8,7 @@ use heronfs_index::{IndexInput, IndexOutput, IndexStatus};
 use heronfs_proto::admin::IndexCondition;
 use heronfs_proto::control::PeerMessage;
 use heronfs_proto::ring::PeerInfo;
-use heronfs_proto::{BootTime, Contact, Incarnation, PeerId, RingKey};
+use heronfs_proto::{BootTime, Incarnation, PeerId, RingContact, RingKey};
 
 use super::history::RootCheck;
 use super::procedures::LookupUser;
@@ -36,8 +36,8 @@ pub(super) struct IndexState {
 
 #[derive(Debug, Default)]
 struct PeerSearch {
-    swarm: Option<Vec<Contact>>,
-    voters: Option<Vec<Contact>>,
+    swarm: Option<Vec<RingContact>>,
+    voters: Option<Vec<RingContact>>,
 }
 
 impl PeerCore {
@@ -117,16 +117,16 @@ impl PeerCore {
         }
     }
 
-    pub(super) fn finish_address_search(&mut self, key: RingKey, found: Vec<Contact>) {
+    pub(super) fn finish_address_search(&mut self, key: RingKey, found: Vec<RingContact>) {
         self.index.address_searches.remove(&key);
-        found.into_iter().for_each(|contact| self.notify_index(IndexInput::Address(contact)));
+        found.into_iter().for_each(|peer| self.notify_index(IndexInput::Address(peer.contact)));
     }
 
     pub(super) fn finish_peer_search(
         &mut self,
         user: LookupUser,
         group: RingKey,
-        found: Vec<Contact>,
+        found: Vec<RingContact>,
     ) {
         let Some(mut search) = self.index.searches.remove(&group) else { return };
         *if user == LookupUser::IndexSwarm { &mut search.swarm } else { &mut search.voters } =
@@ -135,11 +135,18 @@ impl PeerCore {
             self.index.searches.insert(group, search);
             return;
         };
-        let describe_peer = |contact: Contact| match self.view().get_peer(contact.peer_id) {
+        let describe_peer = |RingContact { contact, extra_position_count }| match self
+            .view()
+            .get_peer(contact.peer_id)
+        {
             Some(peer) => peer.clone(),
-            None => Arc::new(PeerInfo::new(contact, Incarnation(0))),
+            None => Arc::new(PeerInfo {
+                extra_position_count,
+                ..PeerInfo::new(contact, Incarnation(0))
+            }),
         };
         let swarm = members.into_iter().map(describe_peer).collect();
+        let voters = voters.iter().map(|voter| voter.contact).collect();
         self.notify_index(IndexInput::Peers { group, swarm, voters });
     }
 }

@@ -448,7 +448,7 @@ impl PeerCore {
                 self.notify_replica(now, ReplicaInput::SwarmFound(key, members));
             }
             Completion::Peers(LookupUser::VoterRegistration, key, members) => {
-                self.send_registration(key, members);
+                self.send_registration(key, members.iter().map(|it| it.contact).collect());
             }
             Completion::Peers(LookupUser::IndexAddress, key, contacts) => {
                 self.finish_address_search(key, contacts);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use heronfs_proto::control::{Answer, CallError, Location, Response, Subject};
 use heronfs_proto::index::{Consistency, IndexRequest, IndexResponse, Query};
-use heronfs_proto::{BootTime, Contact, RingKey, VolumeId};
+use heronfs_proto::{BootTime, Contact, RingContact, RingKey, VolumeId};
 use heronfs_replica::IndexCheck;
 use heronfs_ring::View;
 use heronfs_routing::{
@@ -26,7 +26,7 @@ const MAX_DELETION_CHECK_COUNT: usize = 16;
 #[derive(Debug)]
 pub(super) enum Completion {
     /// The swarm or the voters of a key; empty if the lookup failed.
-    Peers(LookupUser, RingKey, Vec<Contact>),
+    Peers(LookupUser, RingKey, Vec<RingContact>),
     /// A holder's question, and the response if there was one.
     Index(IndexCheck, Option<IndexResponse>),
     /// The arguments of [`Procedures::check_deletion`], and the response if there was one.
@@ -190,7 +190,8 @@ impl Procedures {
 
     fn add_contacts(&self, now: BootTime, view: &View, key: RingKey) {
         let local = view.local().contact;
-        self.router.add_contacts(now, view.list_nearest(key).into_iter().chain([local]));
+        let nearest = view.list_nearest(key).into_iter().map(|peer| peer.contact);
+        self.router.add_contacts(now, nearest.chain([local]));
     }
 
     fn insert_task(&mut self, task: Task) {
@@ -246,10 +247,13 @@ impl Procedures {
             let completion = match self.tasks.get_mut(&task_id) {
                 Some(Task::Lookup(user, key, lookup)) => {
                     drain_outputs(&mut **lookup, task_id, task_ids, outputs).map(|answer| {
-                        match answer {
-                            Ok(Answer::Peers(members)) => Completion::Peers(*user, *key, members),
-                            _ => Completion::Peers(*user, *key, Vec::new()),
-                        }
+                        let contacts = match answer {
+                            Ok(Answer::Peers(contacts)) => contacts.into_iter(),
+                            _ => Vec::new().into_iter(),
+                        };
+                        let peers =
+                            contacts.map(|it| lookup.extra_positions().describe_contact(it));
+                        Completion::Peers(*user, *key, peers.collect())
                     })
                 }
                 Some(Task::Index(check, call)) => {

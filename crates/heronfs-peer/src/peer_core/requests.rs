@@ -161,7 +161,13 @@ impl PeerCore {
                 .collect(),
             _ => Vec::new(),
         };
-        Location { responder: view.local().contact, nearest: view.list_nearest(key), answer, zones }
+        let nearest = view.list_nearest(key);
+        let swarm = matches!(subject, Subject::Swarm(_)).then(|| view.get_swarm(key)).flatten();
+        let peers = swarm.into_iter().flat_map(|swarm| swarm.list_members()).chain([view.local()]);
+        let extra_positions =
+            peers.map(|peer| peer.get_ring_contact()).chain(nearest.iter().copied()).collect();
+        let nearest = nearest.into_iter().map(|peer| peer.contact).collect();
+        Location { responder: view.local().contact, nearest, answer, zones, extra_positions }
     }
 
     /// Copies that do not count are never moved, so a retirement cannot end with such a fault, or

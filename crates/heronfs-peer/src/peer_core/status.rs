@@ -25,6 +25,7 @@ fn summarize_peer(peer: &PeerInfo) -> PeerSummary {
         is_retiring: peer.retiring,
         availability_tier: Some(peer.get_availability_tier()),
         host_name: peer.host_name.clone(),
+        extra_position_count: peer.extra_position_count,
     }
 }
 

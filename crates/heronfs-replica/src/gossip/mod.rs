@@ -1,4 +1,4 @@
-//! Bitmap gossip. Each peer subscribes to the keys around it, at every neighbor and guest.
+//! Bitmap gossip. Each peer subscribes to the keys around its positions, at every neighbor and guest.
 //!
 //! The subscriber chooses the range, so the two ends need not agree on any swarm, and the subscriber
 //! knows for which keys it has heard from everyone.
@@ -9,29 +9,21 @@ mod subscriber;
 use std::time::Duration;
 
 use heronfs_proto::RingKey;
-use heronfs_proto::replica::{KeyRange, SegmentState};
+use heronfs_proto::replica::SegmentState;
 use heronfs_ring::View;
 
 pub(crate) use publisher::Publisher;
 pub(crate) use subscriber::{LinkIndex, Subscriber};
 
+use crate::key_set::KeySet;
 use crate::plan::rank::mix_hash;
 
 /// A guest's records count for this long after its last registration.
 const GUEST_LEASE: Duration = Duration::from_secs(10);
 
 /// Returns the keys for which the local peer is among the `radius` nearest peers on either side.
-pub(crate) fn get_local_range(view: &View, radius: usize) -> KeyRange {
-    let local_id = view.local().peer_id();
-    let peer_ids = view.list_neighbors().map(|peer| peer.peer_id());
-    let clockwise: Vec<_> = (peer_ids.clone().filter(|&id| id > local_id))
-        .chain(peer_ids.filter(|&id| id < local_id))
-        .collect();
-    if clockwise.len() < 2 * radius {
-        return KeyRange::ALL;
-    }
-    let (after, last) = (clockwise[clockwise.len() - radius], clockwise[radius - 1]);
-    KeyRange { after: after.ring_key(), last: last.ring_key() }
+pub(crate) fn get_local_keys(view: &View, radius: usize) -> KeySet {
+    KeySet::from_ranges(view.list_member_ranges(radius))
 }
 
 /// Returns the contribution of one segment to a stream's checksum; 0 for the default state.

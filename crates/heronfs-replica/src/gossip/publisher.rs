@@ -5,19 +5,20 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use heronfs_proto::replica::{KeyRange, PageId, ReplicaBody, SegmentState, StreamDigest, Update};
+use heronfs_proto::replica::{PageId, ReplicaBody, SegmentState, StreamDigest, Update};
 use heronfs_proto::ring::PeerInfo;
 use heronfs_proto::{BlobId, BootTime, Contact, PeerId, RingKey, SegmentId, VolumeId};
 
 use super::{GUEST_LEASE, compute_checksum};
 use crate::backoff::Deadline;
+use crate::key_set::KeySet;
 use crate::outbox::Outbox;
 
 /// An update has at most this many segments, which is under 100 KiB.
 const MAX_SEGMENTS_PER_UPDATE: usize = 1024;
 /// A page of a snapshot has about this many. One page from each neighbor takes a few milliseconds.
 const SEGMENTS_PER_PAGE: usize = 256;
-/// A guest registers with at most this many peers. Further swarms wait until earlier moves finish.
+/// A guest registers with peers up to this many streams. Further swarms wait until earlier moves finish.
 const MAX_STREAM_COUNT: usize = 4096;
 /// A change waits this long for others to join its batch.
 const BATCH_DELAY: Duration = Duration::from_millis(2);
@@ -61,21 +62,19 @@ struct Stream {
     unconfirmed_since: Option<BootTime>,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Debug)]
 struct Subscription {
     digest: StreamDigest,
-    range: KeyRange,
+    range: KeySet,
     /// Present while a snapshot is incomplete: the keys from this one upward still belong to the
-    /// stream according to its previous range, if it had one.
-    next_page: Option<(RingKey, Option<KeyRange>)>,
+    /// stream according to its previous range, which is empty at first.
+    next_page: Option<(RingKey, KeySet)>,
 }
 
 impl Subscription {
     fn contains(&self, key: RingKey) -> bool {
-        match self.next_page {
-            Some((first_key, previous_range)) if key >= first_key => {
-                previous_range.is_some_and(|range| range.contains(key))
-            }
+        match &self.next_page {
+            Some((first_key, previous_range)) if key >= *first_key => previous_range.contains(key),
             _ => self.range.contains(key),
         }
     }
@@ -83,9 +82,7 @@ impl Subscription {
     /// Returns the next segments that enter or leave the range, in key order.
     fn take_page(&mut self, states: &StateMap) -> Vec<Change> {
         let Some((first_key, previous_range)) = self.next_page.take() else { return Vec::new() };
-        let mut intervals = self.range.subtract(previous_range);
-        intervals.extend(previous_range.iter().flat_map(|range| range.subtract(Some(self.range))));
-        intervals.sort_unstable_by_key(|keys| *keys.start());
+        let intervals = self.range.list_differences(&previous_range);
         let remaining =
             intervals.into_iter().map(|keys| first_key.max(*keys.start())..=*keys.end());
         let (mut page, empty) = (Vec::<Change>::new(), SegmentState::default());
@@ -116,7 +113,8 @@ impl Stream {
 
     fn send_digest(&mut self, outbox: &mut Outbox) {
         self.unconfirmed_since = None;
-        outbox.send(self.contact, ReplicaBody::Digest(self.subscription.map(|it| it.digest)));
+        let digest = self.subscription.as_ref().map(|it| it.digest);
+        outbox.send(self.contact, ReplicaBody::Digest(digest));
     }
 
     fn send_registration(&mut self, local: &Arc<PeerInfo>, outbox: &mut Outbox) {
@@ -127,12 +125,12 @@ impl Stream {
     fn send_changes(
         &mut self,
         now: BootTime,
-        changes: impl Iterator<Item = Change>,
-        coverage: Option<KeyRange>,
+        changes: Vec<Change>,
+        coverage: Option<&KeySet>,
         outbox: &mut Outbox,
     ) {
         let Some(Subscription { digest, .. }) = &mut self.subscription else { return };
-        let mut changes = changes.peekable();
+        let mut changes = changes.into_iter().peekable();
         let mut is_finished = changes.peek().is_none() && coverage.is_none();
         while !is_finished {
             let batch = changes.by_ref().take(MAX_SEGMENTS_PER_UPDATE);
@@ -142,12 +140,10 @@ impl Stream {
                 .collect();
             is_finished = changes.peek().is_none();
             let (stream_id, sequence) = (digest.stream_id, digest.update_count);
-            let update = Update {
-                stream_id,
-                sequence,
-                segments,
-                coverage: coverage.filter(|_| is_finished),
-            };
+            let (coverage, extra_coverage) =
+                coverage.filter(|_| is_finished).map(KeySet::to_message).unzip();
+            let extra_coverage = extra_coverage.unwrap_or_default();
+            let update = Update { stream_id, sequence, segments, coverage, extra_coverage };
             outbox.send(self.contact, ReplicaBody::Update(update));
             digest.update_count += 1;
             self.unconfirmed_since = Some(now);
@@ -302,9 +298,9 @@ impl Publisher {
         };
         let changes: Vec<_> = std::mem::take(&mut self.changes).into_iter().map(publish).collect();
         for stream in self.streams.values_mut() {
-            if let Some(subscription) = stream.subscription {
+            if let Some(subscription) = &stream.subscription {
                 let changes = changes.iter().filter(|change| subscription.contains(change.key));
-                stream.send_changes(now, changes.copied(), None, outbox);
+                stream.send_changes(now, Vec::from_iter(changes.copied()), None, outbox);
             }
         }
         self.last_batch_time = now;
@@ -318,29 +314,35 @@ impl Publisher {
         now: BootTime,
         peer_id: PeerId,
         stream_id: u64,
-        range: KeyRange,
+        range: KeySet,
         outbox: &mut Outbox,
     ) {
         self.flush(now, outbox);
         let Some(stream) = self.streams.get_mut(&peer_id) else { return };
-        let previous = stream.subscription.filter(|it| it.digest.stream_id == stream_id);
-        let new_digest = StreamDigest { stream_id, update_count: 0, checksum: 0 };
-        let mut subscription =
-            previous.filter(|it| it.next_page.is_some()).unwrap_or(Subscription {
-                digest: previous.map_or(new_digest, |it| it.digest),
+        let previous = stream.subscription.take().filter(|it| it.digest.stream_id == stream_id);
+        let is_known_stream = previous.is_some();
+        let mut subscription = match previous {
+            Some(unfinished) if unfinished.next_page.is_some() => unfinished,
+            Some(Subscription { digest, range: previous_range, .. }) => {
+                Subscription { digest, range, next_page: Some((RingKey(0), previous_range)) }
+            }
+            None => Subscription {
+                digest: StreamDigest { stream_id, update_count: 0, checksum: 0 },
                 range,
-                next_page: Some((RingKey(0), previous.map(|it| it.range))),
-            });
+                next_page: Some((RingKey(0), KeySet::default())),
+            },
+        };
         let page = subscription.take_page(&self.published);
-        let coverage = subscription.next_page.is_none().then_some(subscription.range);
+        let next_key = subscription.next_page.as_ref().map(|(first_key, _)| *first_key);
+        let coverage = next_key.is_none().then(|| subscription.range.clone());
         stream.subscription = Some(subscription);
-        stream.send_changes(now, page.into_iter(), coverage, outbox);
-        if let Some((first_key, _)) = subscription.next_page {
+        stream.send_changes(now, page, coverage.as_ref(), outbox);
+        if let Some(first_key) = next_key {
             outbox
                 .send(stream.contact, ReplicaBody::PageAvailable(PageId { stream_id, first_key }));
         }
         // The subscriber repeats its request until the reply arrives, so this needs no digest.
-        stream.unconfirmed_since = stream.unconfirmed_since.filter(|_| previous.is_some());
+        stream.unconfirmed_since = stream.unconfirmed_since.filter(|_| is_known_stream);
     }
 
     pub fn handle_page_request(
@@ -350,11 +352,11 @@ impl Publisher {
         page_id: PageId,
         outbox: &mut Outbox,
     ) {
-        let subscription = self.streams.get(&peer_id).and_then(|stream| stream.subscription);
+        let subscription = self.streams.get(&peer_id).and_then(|it| it.subscription.as_ref());
         if let Some(Subscription { digest, range, next_page: Some((first_key, _)) }) = subscription
-            && page_id == (PageId { stream_id: digest.stream_id, first_key })
+            && page_id == (PageId { stream_id: digest.stream_id, first_key: *first_key })
         {
-            self.handle_subscribe(now, peer_id, page_id.stream_id, range, outbox);
+            self.handle_subscribe(now, peer_id, page_id.stream_id, range.clone(), outbox);
         }
     }
 

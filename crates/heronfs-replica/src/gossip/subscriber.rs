@@ -7,21 +7,22 @@ use std::time::Duration;
 use fixedbitset::FixedBitSet;
 use heronfs_proto::replica::{KeyRange, PageId, ReplicaBody, SegmentState, StreamDigest, Update};
 use heronfs_proto::ring::PeerInfo;
-use heronfs_proto::{BootTime, PeerId, RingKey, VolumeId};
+use heronfs_proto::{BootTime, MAX_POSITION_COUNT, PeerId, RingKey, VolumeId};
 use heronfs_ring::{NEAR_NEIGHBORS_PER_SIDE, SWARM_PEERS_PER_SIDE, Swarm, View};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use slab::Slab;
 
-use super::{GUEST_LEASE, compute_checksum, get_local_range};
+use super::{GUEST_LEASE, compute_checksum, get_local_keys};
 use crate::backoff::{Backoff, Deadline};
+use crate::key_set::KeySet;
 use crate::outbox::Outbox;
 use crate::plan::rank::PeerClass;
 use crate::segment::{Record, Segment};
 use crate::table::{SegmentIndex, SegmentTable, set_membership};
 
-/// Further guests are ignored until a lease ends.
-const MAX_LINK_COUNT: usize = 512;
+/// Beyond this many links for each local position, further guests are ignored until a lease ends.
+const LINKS_PER_POSITION: usize = 512;
 /// The subscription is wider than the swarms of the local peer, so that it already has the counts
 /// when a swarm slides over it. It changes only when it leaves these bounds, in peers per side.
 const MIN_RADIUS: usize = SWARM_PEERS_PER_SIDE + 1;
@@ -33,6 +34,7 @@ const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(20);
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(20);
 
 const _: () = assert!(MAX_RADIUS <= NEAR_NEIGHBORS_PER_SIDE);
+const _: () = assert!(LINKS_PER_POSITION * MAX_POSITION_COUNT as usize <= 1 << 15);
 
 pub(crate) type LinkIndex = u16;
 
@@ -44,7 +46,8 @@ pub(crate) struct Subscriber {
     pending: BTreeSet<usize>,
     /// The links whose stale records are obsolete, because the snapshot or the link has ended.
     purging: BTreeSet<usize>,
-    range: KeyRange,
+    range: KeySet,
+    max_link_count: usize,
     deadline: Deadline,
     /// No subscription is sent before this time.
     resume_time: BootTime,
@@ -64,7 +67,7 @@ pub(crate) struct Link {
     lease_deadline: Option<BootTime>,
     received: StreamDigest,
     /// The keys for which the records of this link are complete.
-    coverage: Option<KeyRange>,
+    coverage: KeySet,
     /// Decisions stop waiting for the snapshot at this time.
     snapshot_deadline: Deadline,
     subscribe_backoff: Backoff,
@@ -117,7 +120,8 @@ impl Subscriber {
             indexes: BTreeMap::new(),
             pending: BTreeSet::new(),
             purging: BTreeSet::new(),
-            range: KeyRange::ALL,
+            range: KeySet::from_ranges([KeyRange::ALL]),
+            max_link_count: LINKS_PER_POSITION,
             deadline: Deadline::default(),
             resume_time: BootTime::ZERO,
             has_news: false,
@@ -179,7 +183,7 @@ impl Subscriber {
     pub fn has_all_records(&self, key: RingKey, swarm: Swarm<'_>) -> bool {
         self.pending.iter().map(|&link_index| &self.links[link_index]).all(|link| {
             link.snapshot_deadline.0.is_none()
-                || link.coverage.is_some_and(|coverage| coverage.contains(key))
+                || link.coverage.contains(key)
                 || link.lease_deadline.is_none() && !swarm.contains(link.peer.peer_id())
         })
     }
@@ -208,7 +212,7 @@ impl Subscriber {
     pub fn register_guest(&mut self, now: BootTime, peer: Arc<PeerInfo>, table: &mut SegmentTable) {
         let is_accepted = match self.find_link(peer.peer_id()) {
             Some(link) => link.lease_deadline.is_some(),
-            None => self.links.len() < MAX_LINK_COUNT,
+            None => self.links.len() < self.max_link_count,
         };
         if is_accepted && peer.unreachable {
             self.remove_neighbor(now, peer.peer_id(), false);
@@ -233,7 +237,7 @@ impl Subscriber {
                 is_removed: false,
                 lease_deadline,
                 received: StreamDigest { stream_id: 0, update_count: 0, checksum: 0 },
-                coverage: None,
+                coverage: KeySet::default(),
                 snapshot_deadline: Deadline::default(),
                 subscribe_backoff: Backoff::default(),
                 segments: FixedBitSet::new(),
@@ -262,7 +266,7 @@ impl Subscriber {
     /// gives it time to register.
     pub fn remove_neighbor(&mut self, now: BootTime, peer_id: PeerId, is_live: bool) {
         let Some(&link_index) = self.indexes.get(&peer_id) else { return };
-        let has_capacity = self.links.len() < MAX_LINK_COUNT;
+        let has_capacity = self.links.len() < self.max_link_count;
         let link = &mut self.links[link_index];
         if is_live && has_capacity && !link.segments.is_clear() {
             link.lease_deadline = Some(now + GUEST_LEASE);
@@ -296,7 +300,7 @@ impl Subscriber {
         let link = &mut self.links[link_index];
         link.received = StreamDigest { stream_id: self.rng.random(), update_count: 0, checksum: 0 };
         link.stale_segments = link.segments.clone();
-        link.coverage = None;
+        link.coverage = KeySet::default();
         self.purging.remove(&link_index);
         self.schedule_subscribe(now, link_index);
     }
@@ -311,12 +315,13 @@ impl Subscriber {
 
     /// Moves the subscription if the view has changed enough.
     pub fn update_range(&mut self, now: BootTime, view: &View) {
-        if self.range.covers(get_local_range(view, MIN_RADIUS))
-            && get_local_range(view, MAX_RADIUS).covers(self.range)
+        self.max_link_count = LINKS_PER_POSITION * view.local().get_positions().count();
+        if self.range.covers(&get_local_keys(view, MIN_RADIUS))
+            && get_local_keys(view, MAX_RADIUS).covers(&self.range)
         {
             return;
         }
-        self.range = get_local_range(view, RADIUS);
+        self.range = get_local_keys(view, RADIUS);
         for link_index in self.indexes.values().copied().collect::<Vec<_>>() {
             let link = &mut self.links[link_index];
             link.subscribe_backoff = Backoff::default();
@@ -349,11 +354,13 @@ impl Subscriber {
             let index = table.find_or_insert(segment_id);
             link.set_record(now, link_index, table, index, state);
         }
-        if update.coverage.is_some() {
-            link.coverage = update.coverage;
+        if let Some(range) = update.coverage {
+            link.coverage = KeySet::from_message(range, update.extra_coverage);
             self.purging.insert(link_index);
             self.has_news = true;
-            if update.coverage == Some(self.range) {
+            if link.coverage == self.range {
+                // All links share one allocation.
+                link.coverage = self.range.clone();
                 link.subscribe_backoff = Backoff::default();
                 self.pending.remove(&link_index);
             } else {
@@ -423,8 +430,12 @@ impl Subscriber {
         for &link_index in &self.pending {
             let link = &mut self.links[link_index];
             if link.subscribe_backoff.retry_time <= now {
-                let (stream_id, range) = (link.received.stream_id, self.range);
-                outbox.send(link.peer.contact, ReplicaBody::Subscribe { stream_id, range });
+                let (stream_id, (range, extra_ranges)) =
+                    (link.received.stream_id, self.range.to_message());
+                outbox.send(
+                    link.peer.contact,
+                    ReplicaBody::Subscribe { stream_id, range, extra_ranges },
+                );
                 link.subscribe_backoff.record_failure(now, &mut self.rng);
             }
             self.has_news |= link.snapshot_deadline.take_if_due(now);

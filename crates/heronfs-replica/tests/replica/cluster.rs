@@ -467,7 +467,8 @@ impl Cluster {
                 let mut views =
                     self.peers.iter().filter_map(|peer| Some(&peer.process.as_ref()?.1));
                 let swarm = views.find_map(|view| view.get_swarm(key)).unwrap();
-                let members = swarm.list_members().map(|member| member.contact).collect();
+                let members =
+                    swarm.list_members().map(|member| member.get_ring_contact()).collect();
                 let event = Event::Input(ReplicaInput::SwarmFound(key, members));
                 return self.schedule(self.lookup_duration, index, event);
             }

@@ -15,17 +15,13 @@ use crate::{DownReason, MAX_NEIGHBOR_COUNT, RingOutput};
 
 /// A detached peer probes its successor every second, and is forgotten after this much silence.
 const DETACHED_PEER_LIFETIME: Duration = Duration::from_secs(4);
-const MAX_DETACHED_PEER_COUNT: usize = 2 * MAX_NEIGHBOR_COUNT;
 
 impl Ring {
     /// Returns the live detached peers whose successor is the local peer, so that each is listed
     /// by one peer of the ring.
     pub fn list_detached_peers(&self) -> impl Iterator<Item = &Arc<PeerInfo>> + Clone {
-        let predecessor_id = self.view.get_predecessor_id();
-        let get_offset = move |id: PeerId| id.0.wrapping_sub(predecessor_id.0).wrapping_sub(1);
-        let local_offset = get_offset(self.view.local().peer_id());
         let peers = self.detached_peers.values().map(|(peer, _)| peer);
-        peers.filter(move |peer| get_offset(peer.peer_id()) < local_offset)
+        peers.filter(|peer| self.view.is_successor_of(peer.peer_id()))
     }
 
     /// Returns the live peer at `key` if it is in the view, or is detached and in the near range.
@@ -93,8 +89,8 @@ impl Ring {
         if !peer.detached {
             return false;
         }
-        if self.view.is_in_near_range(peer_id)
-            && self.detached_peers.len() < MAX_DETACHED_PEER_COUNT
+        if self.view.is_in_near_range(peer.get_positions())
+            && self.detached_peers.len() < 2 * self.view.get_neighbor_limit()
         {
             self.detached_peers.insert(peer_id, (peer.clone(), now));
         }

@@ -36,7 +36,7 @@ impl Ring {
                 self.resolve_incarnation_conflict(now, &current, sender)?;
             }
             Some(current) if current.revision < sender.revision => {
-                self.replace_neighbor(sender, RingEvent::Changed);
+                self.replace_neighbor(now, sender, RingEvent::Changed);
             }
             _ => {}
         }
@@ -83,7 +83,7 @@ impl Ring {
             }
             Resolution::Ignore => return Err(current.contact),
         }
-        self.replace_neighbor(sender, RingEvent::Restarted);
+        self.replace_neighbor(now, sender, RingEvent::Restarted);
         Ok(())
     }
 
@@ -97,35 +97,48 @@ impl Ring {
 
     fn replace_neighbor(
         &mut self,
+        now: BootTime,
         peer: &Arc<PeerInfo>,
         build_event: fn(Arc<PeerInfo>) -> RingEvent,
     ) {
         self.long_links.replace_peer(peer.peer_id(), Some(peer.clone()));
         if let Some(previous) = self.view.get_peer(peer.peer_id()) {
             self.needs_persist |= previous.contact != peer.contact;
-            self.view.insert_near(peer.clone());
+            // The windows that it leaves have room for other peers.
+            if previous.extra_position_count > peer.extra_position_count {
+                let window_indexes = self.view.list_window_indexes(previous.get_positions());
+                self.discovery.record_change(now, window_indexes);
+            }
+            let displaced = self.view.insert_near(peer.clone());
             self.emit_event(build_event(peer.clone()));
+            self.release_displaced(displaced);
         }
         self.publish_long_links();
     }
 
     /// Makes `peer` a near neighbor if it is near enough, and otherwise offers it as a long link.
     fn offer_neighbor(&mut self, now: BootTime, peer: Arc<PeerInfo>) {
-        if !self.view.is_in_near_range(peer.peer_id()) {
+        let window_indexes = self.view.list_window_indexes(peer.get_positions());
+        if window_indexes.is_empty() {
             return self.offer_long_link(&peer);
         }
         let displaced = self.view.insert_near(peer.clone());
         self.discovery.remove_lost_peer(peer.peer_id());
-        self.discovery.record_change(now);
+        self.discovery.record_change(now, window_indexes);
         self.stability.record_new_neighbor(now);
         self.needs_persist = true;
-        if let Some(displaced) = displaced {
-            self.offer_long_link(&displaced);
-            self.release_peer(displaced.peer_id());
-            self.emit_event(RingEvent::Down(displaced, DownReason::Displaced));
+        self.release_displaced(displaced);
+        self.emit_event(RingEvent::Up(peer));
+    }
+
+    /// Ends the neighborhood with live peers that the view has removed.
+    pub(super) fn release_displaced(&mut self, displaced: Vec<Arc<PeerInfo>>) {
+        for peer in displaced {
+            self.offer_long_link(&peer);
+            self.release_peer(peer.peer_id());
+            self.emit_event(RingEvent::Down(peer, DownReason::Displaced));
         }
         self.publish_long_links();
-        self.emit_event(RingEvent::Up(peer));
     }
 
     fn offer_long_link(&mut self, peer: &Arc<PeerInfo>) {
@@ -141,15 +154,18 @@ impl Ring {
 
     pub(super) fn remove_neighbor(&mut self, now: BootTime, peer_id: PeerId, reason: DownReason) {
         self.long_links.replace_peer(peer_id, None);
+        let positions = self.view.get_peer(peer_id).map(|peer| peer.get_positions());
+        // The long links belong to the first window.
+        let window_indexes = positions.map_or(vec![0], |it| self.view.list_window_indexes(it));
         if let Some(peer) = self.view.remove_near(peer_id) {
-            self.discovery.add_lost_peer(now, peer.contact);
+            self.discovery.add_lost_peer(now, peer.get_ring_contact());
             self.needs_persist = true;
+            self.search_for_replacement(peer.get_positions(), &window_indexes);
             self.emit_event(RingEvent::Down(peer, reason));
-            self.search_for_replacement(peer_id);
         }
         self.release_peer(peer_id);
         self.publish_long_links();
-        self.discovery.record_change(now);
+        self.discovery.record_change(now, window_indexes);
     }
 
     /// Frees the state of `peer_id` unless it is still a neighbor.
@@ -166,6 +182,6 @@ impl Ring {
             .long_links
             .list_peers()
             .filter(|peer| self.view.get_peer(peer.peer_id()).is_none());
-        self.view.long_links = distant_peers.map(|peer| peer.contact).collect();
+        self.view.long_links = distant_peers.map(|peer| peer.get_ring_contact()).collect();
     }
 }

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use heronfs_proto::control::Target;
 use heronfs_proto::ring::{PeerInfo, RingBody, RingMessage};
-use heronfs_proto::{BootTime, Contact, PeerId};
+use heronfs_proto::{BootTime, Contact, PeerId, RingContact};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -97,8 +97,9 @@ impl Ring {
             has_exited: false,
         };
         (ring.view.is_stable, ring.view.is_address_confirmed) = (false, false);
+        ring.discovery.set_window_count(now, ring.view.list_windows().len());
         for contact in recent_neighbors {
-            ring.discovery.add_lost_peer(now, contact);
+            ring.discovery.add_lost_peer(now, RingContact { contact, extra_position_count: 0 });
             ring.send(contact, RingBody::Probe);
         }
         ring.search_through_seeds(now);
@@ -108,6 +109,11 @@ impl Ring {
     /// Returns the current view.
     pub fn view(&self) -> &View {
         &self.view
+    }
+
+    /// Returns the peers that serve as long links. Some may also be near neighbors.
+    pub fn list_long_link_peers(&self) -> impl Iterator<Item = &Arc<PeerInfo>> {
+        self.long_links.list_peers()
     }
 
     /// Returns 0 for a healthy peer, and up to 8 for one that stalls or whose probes are answered
@@ -151,9 +157,11 @@ impl Ring {
                 self.probe_suspects(now, &peer_ids, is_reply_requested.then_some(sender.contact));
             }
             RingBody::Reachable(peer_id) => self.detector.record_indirect_reply(now, peer_id),
-            RingBody::FindPeers { key } => self.answer_search(sender.contact, key),
-            RingBody::Peers { key, contacts } => {
-                self.continue_search(now, sender_id, key, contacts)
+            RingBody::FindPeers { key } => self.answer_search(&sender, key),
+            RingBody::Peers { key, contacts, extra_positions } => {
+                let contacts = contacts.into_iter().take(MAX_NEIGHBOR_COUNT);
+                let peers = contacts.map(|contact| extra_positions.describe_contact(contact));
+                self.continue_search(now, &sender, key, peers.collect())
             }
             RingBody::Cloned(contact) => self.report_own_clone(contact),
             RingBody::DialBack => self.start_dial_back(sender.contact),
@@ -174,8 +182,8 @@ impl Ring {
             self.next_tick_at = now + TICK_INTERVAL;
             self.run_tick(now);
         }
-        if self.discovery.take_due_exchange(now) {
-            self.exchange_neighbor_lists();
+        while let Some(window_index) = self.discovery.take_due_exchange(now) {
+            self.exchange_neighbor_lists(window_index);
         }
         self.search_through_seeds(now);
     }
@@ -199,12 +207,12 @@ impl Ring {
         {
             self.needs_persist = false;
             self.next_persist_at = now + PERSIST_INTERVAL;
-            let contacts = self.view.list_neighbors().map(|peer| peer.contact).collect();
+            let contacts = self.view.list_window_peers(0).iter().map(|it| it.contact).collect();
             self.outputs.push_back(RingOutput::Persist(contacts));
         }
     }
 
-    /// Changes the local [`PeerInfo`], for example to set `leaving`. The near neighbors are told at
+    /// Changes the local [`PeerInfo`], for example `leaving` or its number of positions. The near neighbors are told at
     /// once, unless only `used_bytes` changed, within one percent of the capacity. The ring itself
     /// sets `unreachable` and `detached`.
     ///
@@ -230,11 +238,18 @@ impl Ring {
         let is_urgent = get_percent(&local) != get_percent(&previous)
             || PeerInfo { used_bytes: previous.used_bytes, ..local.clone() } != *previous;
         local.revision = previous.revision + 1;
-        self.view.set_local(Arc::new(local));
-        if is_urgent {
-            let contacts: Vec<_> = self.view.list_neighbors().map(|peer| peer.contact).collect();
-            contacts.into_iter().for_each(|contact| self.send(contact, RingBody::Ack));
+        let neighbors = self.view.list_neighbors().filter(|_| is_urgent);
+        let contacts: Vec<_> = neighbors.map(|peer| peer.contact).collect();
+        let displaced = self.view.set_local(Arc::new(local));
+        contacts.into_iter().for_each(|contact| self.send(contact, RingBody::Ack));
+        let new_windows = previous.get_positions().count()..self.view.list_windows().len();
+        self.discovery.set_window_count(now, new_windows.end);
+        if !new_windows.is_empty() {
+            self.discovery.record_change(now, new_windows);
+            self.stability.record_staleness(now);
+            self.publish_stability();
         }
+        self.release_displaced(displaced);
         self.emit_event(RingEvent::LocalChanged);
     }
 

@@ -1,5 +1,6 @@
 //! Sends the probes that the failure detector asks for, and acts on its verdicts.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use heronfs_proto::ring::RingBody;
@@ -50,11 +51,9 @@ impl Ring {
                 }
             }
             ConnectionFailure::Refused => {
-                let is_adjacent = self.view.get_adjacent_ids().contains(&peer_id);
+                let window_indexes = self.list_adjacent_windows(peer_id);
                 self.remove_neighbor(now, peer_id, DownReason::Exited);
-                if is_adjacent {
-                    self.sweep_neighbors(now, Some(peer_id));
-                }
+                self.sweep_windows(now, window_indexes, Some(peer_id));
             }
         }
     }
@@ -65,16 +64,17 @@ impl Ring {
             self.detector.record_stall(now, lateness);
         }
         if is_pause {
-            self.stability.record_pause(now);
+            self.stability.record_staleness(now);
             self.publish_stability();
-            self.discovery.record_change(now);
-            self.sweep_neighbors(now, None);
+            let window_indexes = 0..self.view.list_windows().len();
+            self.discovery.record_change(now, window_indexes.clone());
+            self.sweep_windows(now, window_indexes, None);
         }
     }
 
     pub(super) fn send_periodic_probes(&mut self, now: BootTime) {
         self.detector.update_health(now);
-        for peer_id in self.detector.start_periodic_probes(now, &self.view.get_adjacent_ids()) {
+        for peer_id in self.detector.start_periodic_probes(now, &self.view.list_adjacent_ids()) {
             if let Some(peer) = self.get_neighbor(peer_id) {
                 self.send(peer.contact, RingBody::Probe);
             }
@@ -83,13 +83,12 @@ impl Ring {
     }
 
     pub(super) fn expire_probes(&mut self, now: BootTime) {
-        let verdicts = self.detector.expire_probes(now, &self.view.get_adjacent_ids());
+        let verdicts = self.detector.expire_probes(now, &self.view.list_adjacent_ids());
         if verdicts.has_new_suspect {
             self.view.suspect_ids = self.detector.list_suspects().collect();
             self.emit_event(RingEvent::Suspected);
-            if verdicts.needs_sweep {
-                self.sweep_neighbors(now, None);
-            }
+            let windows = verdicts.sweep_ids.iter().flat_map(|&id| self.list_sweep_windows(id));
+            self.sweep_windows(now, BTreeSet::from_iter(windows), None);
             self.request_indirect_probes();
         }
         if verdicts.failed_ids.is_empty() {
@@ -99,36 +98,79 @@ impl Ring {
         let near_ids = self.view.list_neighbors().map(|peer| peer.peer_id());
         let responsive_count = near_ids.clone().filter(|&id| !self.view.is_suspected(id)).count();
         let silent_ids = near_ids.filter(|&id| self.view.is_suspected(id));
-        self.stability.record_losses(now, silent_ids, responsive_count);
+        let position_count = self.view.list_windows().len();
+        self.stability.record_losses(now, silent_ids, responsive_count, position_count);
         self.publish_stability();
         for peer_id in verdicts.failed_ids {
             self.remove_neighbor(now, peer_id, DownReason::Silent);
         }
     }
 
-    /// Probes every neighbor, and names the suspects and `removed_id` to it.
-    fn sweep_neighbors(&mut self, now: BootTime, removed_id: Option<PeerId>) {
-        let peer_ids: Vec<_> = self.view.suspect_ids.iter().copied().chain(removed_id).collect();
-        for contact in self.view.list_contacts().collect::<Vec<_>>() {
-            self.detector.start_probe(now, contact.peer_id);
-            self.send(
-                contact,
-                RingBody::Suspect { peer_ids: peer_ids.clone(), is_reply_requested: false },
-            );
+    /// Returns the windows in which `peer_id` is the nearest peer on one side.
+    fn list_adjacent_windows(&self, peer_id: PeerId) -> Vec<usize> {
+        let windows = self.view.list_windows().iter().enumerate();
+        windows.filter(|(_, it)| it.adjacent_ids.contains(&peer_id)).map(|it| it.0).collect()
+    }
+
+    /// Returns the windows to sweep for a suspect. Other peers are adjacent to it in the rest.
+    fn list_sweep_windows(&self, suspect_id: PeerId) -> Vec<usize> {
+        let mut window_indexes = self.list_adjacent_windows(suspect_id);
+        if window_indexes.is_empty() {
+            let positions = self.view.get_peer(suspect_id).map(|peer| peer.get_positions());
+            let containing = positions.and_then(|it| self.view.list_window_indexes(it).pop());
+            window_indexes.push(containing.unwrap_or(0));
+        }
+        window_indexes
+    }
+
+    /// Returns the suspects in one window. The long links belong to the first.
+    fn list_window_suspects(&self, window_index: usize) -> Vec<PeerId> {
+        let window = &self.view.list_windows()[window_index];
+        let is_in_window = |peer_id: &PeerId| match self.view.get_peer(*peer_id) {
+            Some(peer) => window.contains(peer.get_positions()),
+            None => window_index == 0,
+        };
+        self.view.suspect_ids.iter().copied().filter(is_in_window).collect()
+    }
+
+    /// Probes every neighbor in these windows, and names the suspects there and `removed_id` to it.
+    fn sweep_windows(
+        &mut self,
+        now: BootTime,
+        window_indexes: impl IntoIterator<Item = usize>,
+        removed_id: Option<PeerId>,
+    ) {
+        for window_index in window_indexes {
+            let mut peer_ids = self.list_window_suspects(window_index);
+            peer_ids.extend(removed_id);
+            for contact in self.view.list_window_contacts(window_index) {
+                self.detector.start_probe(now, contact.peer_id);
+                self.send(
+                    contact,
+                    RingBody::Suspect { peer_ids: peer_ids.clone(), is_reply_requested: false },
+                );
+            }
         }
     }
 
     fn request_indirect_probes(&mut self) {
-        let is_near = |peer_id: &PeerId| self.view.get_peer(*peer_id).is_some();
-        let peer_ids: Vec<_> = self.view.suspect_ids.iter().copied().filter(is_near).collect();
-        let Some(&suspect_id) = peer_ids.choose(&mut self.random) else { return };
-        // The peers nearest to a suspect are its neighbors.
-        let relays = self.view.list_nearest(suspect_id.ring_key());
-        for &relay in relays.sample(&mut self.random, INDIRECT_PROBE_COUNT) {
-            self.send(
-                relay,
-                RingBody::Suspect { peer_ids: peer_ids.clone(), is_reply_requested: true },
-            );
+        if self.view.suspect_ids.is_empty() {
+            return;
+        }
+        for window_index in 0..self.view.list_windows().len() {
+            let mut peer_ids = self.list_window_suspects(window_index);
+            peer_ids.retain(|&peer_id| self.view.get_peer(peer_id).is_some());
+            let suspect = peer_ids.choose(&mut self.random).and_then(|&id| self.view.get_peer(id));
+            let Some(suspect) = suspect else { continue };
+            // The peers nearest to a suspect are its neighbors.
+            let local_key = self.view.list_windows()[window_index].get_key();
+            let relays = self.view.list_nearest(suspect.get_positions().find_nearest(local_key));
+            for relay in relays.sample(&mut self.random, INDIRECT_PROBE_COUNT) {
+                self.send(
+                    relay.contact,
+                    RingBody::Suspect { peer_ids: peer_ids.clone(), is_reply_requested: true },
+                );
+            }
         }
     }
 

@@ -1,6 +1,6 @@
 //! Rings connected by an in-memory network, in virtual time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
@@ -9,8 +9,8 @@ use heronfs_proto::ring::DialOutcome;
 use heronfs_proto::ring::RingBody;
 use heronfs_proto::{BootTime, Contact, Incarnation, PeerId, RingKey, codec};
 use heronfs_ring::{
-    ConnectionFailure, DownReason, MAX_NEIGHBOR_COUNT, NEAR_NEIGHBORS_PER_SIDE, PeerInfo, Ring,
-    RingConfig, RingEvent, RingMessage, RingOutput, View,
+    ConnectionFailure, DownReason, NEAR_NEIGHBORS_PER_SIDE, PeerInfo, Ring, RingConfig, RingEvent,
+    RingMessage, RingOutput, View,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -27,6 +27,7 @@ enum Event {
 /// One address, and the process that may run there.
 pub struct Host {
     pub peer_id: PeerId,
+    pub extra_position_count: u8,
     pub ring: Option<Ring>,
     pub recent_neighbors: Vec<Contact>,
     pub events: Vec<(BootTime, RingEvent)>,
@@ -35,6 +36,8 @@ pub struct Host {
     /// Without a process, the host refuses connections if this is set, and is silent otherwise.
     pub is_powered: bool,
     pub paused_until: BootTime,
+    /// The [`RingBody::Suspect`] messages that it has sent.
+    pub suspect_message_count: u64,
     timer: Option<BootTime>,
 }
 
@@ -68,18 +71,48 @@ pub fn get_index(address: SocketAddr) -> usize {
     (address.ip().to_bits() - 0x0a00_0000) as usize
 }
 
+/// Returns every position in ring order, with the index of its peer.
+pub fn sort_points<'a>(peers: impl IntoIterator<Item = &'a PeerInfo>) -> Vec<(u128, usize)> {
+    let list_points = |(owner, peer): (usize, &PeerInfo)| {
+        peer.get_positions().list_points().map(move |point| (point, owner))
+    };
+    let mut points = Vec::from_iter(peers.into_iter().enumerate().flat_map(list_points));
+    points.sort_unstable();
+    points
+}
+
+/// Adds the owners of `points[start]`, `points[start + step]` and so on, until there are `count` distinct ones.
+pub fn extend_distinct(
+    owners: &mut Vec<usize>,
+    points: &[(u128, usize)],
+    start: usize,
+    step: usize,
+    count: usize,
+) {
+    for offset in 0..points.len() {
+        let owner = points[(start + offset * step) % points.len()].1;
+        if owners.len() == count {
+            break;
+        } else if !owners.contains(&owner) {
+            owners.push(owner);
+        }
+    }
+}
+
 impl Cluster {
     /// Creates `host_count` hosts without processes. The first three are the seeds.
     pub fn new(seed: u64, host_count: usize) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let hosts = (0..host_count).map(|_| Host {
             peer_id: PeerId(random.random()),
+            extra_position_count: 0,
             ring: None,
             recent_neighbors: Vec::new(),
             events: Vec::new(),
             side: 0,
             is_powered: false,
             paused_until: BootTime::ZERO,
+            suspect_message_count: 0,
             timer: None,
         });
         Self {
@@ -103,7 +136,20 @@ impl Cluster {
 
     /// Starts `peer_count` peers at once, and runs until the ring is correct and idle.
     pub fn start_converged(seed: u64, peer_count: usize) -> Self {
+        Self::start_with_large_peers(seed, peer_count, 0, 0)
+    }
+
+    /// The same, but each of the last `large_count` peers has `extra_position_count`.
+    pub fn start_with_large_peers(
+        seed: u64,
+        peer_count: usize,
+        large_count: usize,
+        extra_position_count: u8,
+    ) -> Self {
         let mut cluster = Self::new(seed, peer_count);
+        for index in peer_count - large_count..peer_count {
+            cluster.set_extra_position_count(index, extra_position_count);
+        }
         (0..peer_count).for_each(|index| cluster.start_peer(index));
         cluster.wait_for_convergence(Duration::from_secs(30));
         cluster.advance_time(Duration::from_secs(40));
@@ -115,7 +161,10 @@ impl Cluster {
         let host = &mut self.hosts[index];
         let contact = Contact { peer_id: host.peer_id, address: get_address(index) };
         let config = RingConfig {
-            local: PeerInfo::new(contact, Incarnation(self.random.random())),
+            local: PeerInfo {
+                extra_position_count: host.extra_position_count,
+                ..PeerInfo::new(contact, Incarnation(self.random.random()))
+            },
             seeds: self.seeds.clone(),
             recent_neighbors: host.recent_neighbors.clone(),
             random_seed: self.random.random(),
@@ -133,6 +182,15 @@ impl Cluster {
     pub fn update_ring(&mut self, index: usize, update: impl FnOnce(&mut Ring, BootTime)) {
         update(self.hosts[index].ring.as_mut().expect("the peer runs"), self.now);
         self.drain_outputs(index);
+    }
+
+    pub fn set_extra_position_count(&mut self, index: usize, count: u8) {
+        self.hosts[index].extra_position_count = count;
+        if self.hosts[index].ring.is_some() {
+            self.update_ring(index, |ring, now| {
+                ring.update_local(now, |local| local.extra_position_count = count)
+            });
+        }
     }
 
     pub fn get_view(&self, index: usize) -> &View {
@@ -161,16 +219,19 @@ impl Cluster {
     pub fn is_converged(&self) -> bool {
         let running = self.list_running();
         (0..=self.hosts.iter().map(|host| host.side).max().unwrap_or(0)).all(|side| {
-            let ring: Vec<_> =
-                running.iter().filter(|&&index| self.hosts[index].side == side).collect();
-            (0..ring.len()).all(|position| {
-                let mut expected: Vec<_> = (0..=NEAR_NEIGHBORS_PER_SIDE.min(ring.len()))
-                    .flat_map(|offset| [position + offset, position + ring.len() - offset])
-                    .map(|position| self.get_view(*ring[position % ring.len()]).local())
-                    .collect();
-                expected.sort_by_key(|peer| peer.peer_id());
-                expected.dedup();
-                self.get_view(*ring[position]).list_peers().eq(expected)
+            let indexes = running.iter().filter(|&&index| self.hosts[index].side == side);
+            let views = Vec::from_iter(indexes.map(|&index| self.get_view(index)));
+            let points = sort_points(views.iter().map(|view| &**view.local()));
+            let mut expected = Vec::from_iter((0..views.len()).map(|it| BTreeSet::from([it])));
+            for (index, &(_, owner)) in points.iter().enumerate() {
+                for step in [1, points.len() - 1] {
+                    let mut side = vec![owner];
+                    extend_distinct(&mut side, &points, index, step, NEAR_NEIGHBORS_PER_SIDE + 1);
+                    expected[owner].extend(side);
+                }
+            }
+            views.iter().zip(expected).all(|(view, owners)| {
+                view.list_peers().eq(owners.into_iter().map(|owner| views[owner].local()))
             })
         })
     }
@@ -195,7 +256,7 @@ impl Cluster {
     pub fn count_contacts(&self, mut index: usize, key: RingKey) -> usize {
         let mut contact_count = 1;
         while self.get_view(index).get_swarm(key).is_none() {
-            index = get_index(self.get_view(index).list_nearest(key)[0].address);
+            index = get_index(self.get_view(index).list_nearest(key)[0].contact.address);
             contact_count += 1;
             assert!(contact_count <= self.hosts.len(), "the lookup of {key:?} does not terminate");
         }
@@ -272,7 +333,7 @@ impl Cluster {
         }
         let host = &mut self.hosts[index];
         let Some(ring) = &host.ring else { return };
-        assert!(ring.view().count_neighbors() <= MAX_NEIGHBOR_COUNT);
+        assert!(ring.view().count_neighbors() <= ring.view().get_neighbor_limit());
         if let Some(deadline) = ring.poll_timeout().map(|deadline| deadline.max(self.now))
             && host.timer.is_none_or(|timer| deadline < timer)
         {
@@ -284,6 +345,8 @@ impl Cluster {
     fn send_message(&mut self, source: usize, target: Target, message: RingMessage) {
         let destination = get_index(target.address);
         self.message_count += 1;
+        self.hosts[source].suspect_message_count +=
+            u64::from(matches!(message.body, RingBody::Suspect { .. }));
         let local_key = message.sender.peer_id().ring_key();
         self.link_search_count +=
             u64::from(matches!(message.body, RingBody::FindPeers { key } if key != local_key));

@@ -98,7 +98,10 @@ fn delayed_messages_of_an_exited_process_are_no_clone() {
     let sender = cluster.get_view(4).local().clone();
     cluster.start_peer(4);
     let key = sender.peer_id().ring_key();
-    let bodies = [RingBody::Ack, RingBody::Peers { key, contacts: Vec::new() }];
+    let bodies = [
+        RingBody::Ack,
+        RingBody::Peers { key, contacts: Vec::new(), extra_positions: Default::default() },
+    ];
     for body in bodies.into_iter().cycle().take(10) {
         cluster.advance_time(Duration::from_secs(2));
         let message = RingMessage { sender: sender.clone(), body };

@@ -4,5 +4,6 @@ mod cluster;
 mod detachment;
 mod failures;
 mod joining;
+mod positions;
 mod properties;
 mod scale;

@@ -17,6 +17,7 @@ enum Fault {
     RestartWithEmptyDisk,
     Pause(u64),
     MoveToSide(u8),
+    SetExtraPositions(u8),
 }
 
 fn generate_fault() -> impl Strategy<Value = Fault> {
@@ -45,6 +46,7 @@ fn apply_fault(cluster: &mut Cluster, index: usize, fault: Fault) {
             cluster.hosts[index].paused_until = cluster.now + Duration::from_millis(milliseconds)
         }
         Fault::MoveToSide(side) => cluster.hosts[index].side = side,
+        Fault::SetExtraPositions(count) => cluster.set_extra_position_count(index, count),
     }
 }
 
@@ -130,6 +132,19 @@ proptest! {
         peer_count in 1..90usize,
         loss_probability in 0.0..0.2,
         steps in prop::collection::vec((0..90usize, 1..20usize, generate_fault(), 0..3000u64), 0..20),
+    ) {
+        check_convergence(seed, peer_count, loss_probability, &steps);
+    }
+
+    #[test]
+    fn ring_converges_after_any_faults_and_changes_of_positions(
+        seed: u64,
+        peer_count in 1..130usize,
+        loss_probability in 0.0..0.2,
+        steps in prop::collection::vec(prop_oneof![
+            (0..130usize, 1..20usize, generate_fault(), 0..3000u64),
+            (0..130usize, 1..4usize, (0..12u8).prop_map(Fault::SetExtraPositions), 0..3000u64),
+        ], 0..14),
     ) {
         check_convergence(seed, peer_count, loss_probability, &steps);
     }

@@ -42,8 +42,8 @@ fn measure_costs(peer_count: usize) -> Costs {
     let mean_contact_count = contact_counts.iter().sum::<usize>() as f64 / LOOKUP_COUNT as f64;
     let max_contact_count = contact_counts.into_iter().max().unwrap();
     let mut inbound_link_counts = vec![0; peer_count];
-    for contact in (0..peer_count).flat_map(|index| cluster.get_view(index).list_long_links()) {
-        inbound_link_counts[get_index(contact.address)] += 1;
+    for link in (0..peer_count).flat_map(|index| cluster.get_view(index).list_long_links()) {
+        inbound_link_counts[get_index(link.contact.address)] += 1;
     }
     let max_inbound_link_count = inbound_link_counts.into_iter().max().unwrap();
     println!(
