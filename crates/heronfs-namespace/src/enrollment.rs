@@ -72,7 +72,7 @@ pub(crate) fn authorize_enrollment_query(
 ) -> Result<()> {
     let is_for_issuers =
         matches!(query, EnrollmentQuery::GetMachine(_) | EnrollmentQuery::GetToken(_));
-    let is_issuer = is_for_issuers && identity.has_fleet_credential();
+    let is_issuer = is_for_issuers && identity.is_index_peer();
     check_caller(identity, is_issuer || identity.role == Role::Admin)
 }
 
@@ -81,7 +81,7 @@ pub(crate) fn authorize_enrollment_mutation(
     mutation: &EnrollmentMutation,
 ) -> Result<()> {
     let is_permitted = match mutation {
-        EnrollmentMutation::Enroll { .. } => identity.has_fleet_credential(),
+        EnrollmentMutation::Enroll { .. } => identity.is_index_peer(),
         _ => identity.role == Role::Admin,
     };
     check_caller(identity, is_permitted)

@@ -1,7 +1,10 @@
-//! Capabilities: a peer's signed statement that one key may access certain blobs.
+//! Capabilities: an index peer's signed statement that one key may access certain blobs.
 //!
 //! A capability ends with the key's credential, without which no connection stays open, and with
 //! the grant. Its read access also [expires](expiry) once the volume has changed.
+//!
+//! A storage peer has no access of its own. Its cache reads with a capability that a client has
+//! [delegated](Network::delegate_capability), and it forwards an upload with that of the writer.
 
 mod expiry;
 
@@ -23,17 +26,35 @@ use crate::network::Network;
 use crate::signature::SignatureError;
 
 const SIGNATURE_CONTEXT: &str = "capability";
+const DELEGATION_CONTEXT: &str = "delegation";
+/// Precedes a signed [`Delegation`]. A signed statement starts with a length that is not 0.
+const DELEGATION_PREFIX: [u8; 1] = [0];
 /// The total encoded size of the cached capabilities, about 10,000 of them.
 const MAX_CACHED_BYTES: usize = 12 << 20;
 /// The issuer's certificates are checked for their expiry this often.
 const VERIFICATION_LIFETIME: Duration = Duration::from_secs(60);
 
+/// A client's statement that the peer on its host may read one blob for it.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Delegation {
+    delegate_id: PeerId,
+    blob_id: BlobId,
+    /// The signer's own.
+    capability: Capability,
+}
+
+#[derive(Debug)]
+enum Content {
+    Claims(Claims),
+    Delegation(Delegation),
+}
+
 /// A capability whose signature is valid.
 #[derive(Debug)]
 struct VerifiedCapability {
-    issuer: Identity,
+    signer: Identity,
     fleet_name: Option<String>,
-    claims: Claims,
+    content: Content,
     verified_at: BootTime,
     encoded_bytes: usize,
 }
@@ -67,15 +88,18 @@ impl CapabilityCache {
 #[derive(Clone, Debug)]
 pub struct ReadPermit {
     blob_id: BlobId,
-    /// Peers and administrators have none.
+    /// Index peers and administrators have none.
     capability: Option<Arc<VerifiedCapability>>,
 }
 
 impl ReadPermit {
     /// Returns whether `blocks`, which are indexes within the blob, may be served.
     pub fn allows_blocks(&self, blocks: Range<u32>) -> bool {
-        let Some(capability) = &self.capability else { return true };
-        let restrictions = &capability.claims.restrictions;
+        let Some(Content::Claims(Claims { restrictions, .. })) =
+            self.capability.as_ref().map(|capability| &capability.content)
+        else {
+            return true;
+        };
         let index = restrictions.binary_search_by_key(&self.blob_id, |item| item.blob_id);
         index.map_or(true, |index| restrictions[index].allows_blocks(blocks))
     }
@@ -89,8 +113,8 @@ pub enum CapabilityError {
     Missing,
     #[error("invalid capability: {0}")]
     Invalid(#[from] SignatureError),
-    #[error("the capability's signer has role {0:?}, expected Peer")]
-    WrongIssuer(Role),
+    #[error("the capability's signer {0:?} is no index peer")]
+    WrongIssuer(String),
     #[error("the capability was issued to another key")]
     WrongKey,
     #[error("the capability does not grant {access:?} access to blob {blob_id}")]
@@ -141,10 +165,10 @@ fn merge_into_ranges(blob_ids: &[BlobId]) -> Vec<BlobRange> {
 }
 
 impl Network {
-    /// Grants `terms` to `holder`. Only a peer's signature is accepted. Peers and
-    /// administrators need no capability and get an empty one.
+    /// Grants `terms` to `holder`. Only an index peer's signature is accepted. An administrator needs
+    /// no capability, except for the storage peers that forward an upload, and gets an empty one.
     pub fn issue_capability(&self, holder: &Identity, terms: &CapabilityTerms) -> Capability {
-        if holder.role != Role::User {
+        if holder.is_trusted() && terms.access != Access::Write {
             return Capability::default();
         }
         let mut restrictions = terms.restrictions.clone();
@@ -158,6 +182,19 @@ impl Network {
             blob_ranges: merge_into_ranges(&terms.blob_ids),
         };
         Capability(self.sign(SIGNATURE_CONTEXT, &claims))
+    }
+
+    /// Returns a capability with which both this client and the peer `delegate_id` can read the
+    /// blocks of `blob_id` that `capability` permits, for as long as that is valid.
+    pub fn delegate_capability(
+        &self,
+        capability: Capability,
+        delegate_id: PeerId,
+        blob_id: BlobId,
+    ) -> Capability {
+        let delegation = Delegation { delegate_id, blob_id, capability };
+        let statement = self.sign(DELEGATION_CONTEXT, &delegation);
+        Capability([&DELEGATION_PREFIX[..], &statement].concat().into())
     }
 
     /// Returns a function to call with the response to `request`. If that is from an index group,
@@ -228,18 +265,23 @@ impl Network {
         if let Some(cached) = cached
             && now - cached.verified_at < VERIFICATION_LIFETIME
             && (self.trust_store().revocations)
-                .check_names(&cached.issuer.name, cached.fleet_name.as_deref())
+                .check_names(&cached.signer.name, cached.fleet_name.as_deref())
                 .is_ok()
         {
             return Ok(cached);
         }
-        let (ChainClaims { identity: issuer, fleet_name, .. }, claims) =
-            self.verify_statement(SIGNATURE_CONTEXT, &capability.0)?;
+        let (ChainClaims { identity: signer, fleet_name, .. }, content) =
+            match capability.0.strip_prefix(&DELEGATION_PREFIX) {
+                Some(statement) => (self.verify_statement(DELEGATION_CONTEXT, statement))
+                    .map(|(signer, delegation)| (signer, Content::Delegation(delegation)))?,
+                None => (self.verify_statement(SIGNATURE_CONTEXT, &capability.0))
+                    .map(|(signer, claims)| (signer, Content::Claims(claims)))?,
+            };
         let encoded_bytes = capability.0.len();
         let verified = Arc::new(VerifiedCapability {
-            issuer,
+            signer,
             fleet_name,
-            claims,
+            content,
             verified_at: now,
             encoded_bytes,
         });
@@ -258,14 +300,28 @@ impl Network {
         if self.is_revoked(&remote.name) {
             return Err(CapabilityError::Revoked(remote.name.clone()));
         }
-        if remote.role != Role::User {
+        if remote.is_trusted() {
             return Ok(None);
         }
         if capability.0.is_empty() {
             return Err(CapabilityError::Missing);
         }
         let verified = self.decode_capability(capability)?;
-        let VerifiedCapability { issuer, claims, .. } = &*verified;
+        let VerifiedCapability { signer, content, .. } = &*verified;
+        let claims = match content {
+            Content::Claims(claims) => claims,
+            Content::Delegation(delegation) => {
+                let is_nested = delegation.capability.0.starts_with(&DELEGATION_PREFIX);
+                return if ![delegation.delegate_id, signer.key_id].contains(&remote.key_id) {
+                    Err(CapabilityError::WrongKey)
+                } else if (blob_id, access) != (delegation.blob_id, Access::Read) || is_nested {
+                    Err(CapabilityError::NotGranted { blob_id, access })
+                } else {
+                    self.verify_claims(&delegation.capability, signer, blob_id, access, 0)
+                };
+            }
+        };
+        let is_forwarded = remote.is_storage_peer() && access == Access::Write;
         let revocations = &self.trust_store().revocations;
         let has_expired = || {
             let (group, is_peer) =
@@ -273,9 +329,9 @@ impl Network {
             let expiry = self.trust_store().capability_expiry.read();
             expiry.has_expired(BootTime::now(), group, claims.sequence, is_peer)
         };
-        if issuer.role != Role::Peer {
-            Err(CapabilityError::WrongIssuer(issuer.role))
-        } else if claims.key_id != remote.key_id {
+        if signer.role != Role::Peer {
+            Err(CapabilityError::WrongIssuer(signer.name.clone()))
+        } else if claims.key_id != remote.key_id && !is_forwarded {
             Err(CapabilityError::WrongKey)
         } else if claims.access < access
             || !claims.blob_ranges.iter().any(|range| range.contains(blob_id))

@@ -4,13 +4,15 @@ use std::path::Path;
 use std::time::Duration;
 
 use heronfs_proto::codec::encode_message;
-use heronfs_proto::enrollment::MachineClaims;
-use rcgen::{CustomExtension, SubjectPublicKeyInfo};
+use heronfs_proto::enrollment::{MachineClaims, MachineProfile};
+use rcgen::{CustomExtension, KeyPair, PublicKeyData, SubjectPublicKeyInfo};
 use rustls::pki_types::CertificateDer;
 
 use crate::authority::{IDENTITY_FILE_NAME, describe_peer, limit_validity, load_issuer};
 use crate::certificate::MACHINE_CLAIMS_OID;
-use crate::credential::{Credential, CredentialError, read_pem_file, replace_private_file};
+use crate::credential::{
+    Credential, CredentialError, CredentialParts, read_pem_file, replace_private_file,
+};
 
 /// The file in a data directory that has the certificate for the key in [`IDENTITY_FILE_NAME`].
 pub const MACHINE_CERTIFICATE_FILE_NAME: &str = "machine.pem";
@@ -46,6 +48,20 @@ impl Credential {
     /// Returns whether this is a peer's credential that was derived from a fleet credential.
     pub fn can_certify_machines(&self) -> bool {
         self.parts().fleet_key.is_some()
+    }
+
+    /// Returns the credential of a storage peer with a new key, which the root group has not
+    /// recorded. `self` is a fleet credential. For tests.
+    #[doc(hidden)]
+    pub fn derive_ephemeral_machine(&self, serial: u32) -> Result<Self, CredentialError> {
+        let peer = self.derive_ephemeral_peer()?;
+        let public_key = KeyPair::try_from(peer.parts().key.as_slice())?.subject_public_key_info();
+        let profile = MachineProfile { name: "machine".to_owned(), ..Default::default() };
+        let claims = MachineClaims { serial, profile, terms: Default::default() };
+        let chain =
+            peer.certify_machine(&public_key, &claims, claims.terms.certificate_lifetime)?;
+        let parts = peer.parts().clone();
+        Self::from_parts(CredentialParts { chain: chain.into(), fleet_key: None, ..parts })
     }
 
     /// Returns the chain of the machine with `public_key`, which is a `SubjectPublicKeyInfo`.

@@ -18,7 +18,7 @@ use crate::{BlobId, PeerId, VolumeId};
 pub enum Role {
     /// Administers the cluster and has access to every volume.
     Admin,
-    /// Stores chunks and index groups.
+    /// Stores chunks and, if it [is an index peer](Identity::is_index_peer), index groups.
     Peer,
     /// Has access to the volumes that grant it.
     User,
@@ -37,9 +37,20 @@ pub struct Identity {
 }
 
 impl Identity {
-    /// Returns whether this is a peer with a fleet credential, and not an enrolled machine.
-    pub fn has_fleet_credential(&self) -> bool {
-        self.role == Role::Peer && MachineName::parse(&self.name).is_none()
+    /// Returns whether this is a peer with a fleet credential. Only such a peer votes, answers or
+    /// relays queries, and issues capabilities, certificates and revocations.
+    pub fn is_index_peer(&self) -> bool {
+        self.role == Role::Peer && !self.is_storage_peer()
+    }
+
+    /// Returns whether this is an enrolled machine, which only stores, gossips, repairs and caches.
+    pub fn is_storage_peer(&self) -> bool {
+        self.role == Role::Peer && MachineName::parse(&self.name).is_some()
+    }
+
+    /// Returns whether this is an administrator or an index peer.
+    pub fn is_trusted(&self) -> bool {
+        self.role == Role::Admin || self.is_index_peer()
     }
 }
 

@@ -2,7 +2,7 @@
 
 use heronfs_proto::control::Holder;
 use heronfs_proto::ring::PeerInfo;
-use heronfs_proto::{BootTime, ChunkBitmap, Contact, SegmentId};
+use heronfs_proto::{BootTime, ChunkBitmap, Contact, PeerId, SegmentId};
 use heronfs_ring::View;
 
 use crate::{ReplicaControl, rank_for_placement};
@@ -11,6 +11,12 @@ impl ReplicaControl {
     /// Returns the durable local chunks that are not marked for a drop.
     pub fn get_held_chunks(&self, segment_id: SegmentId) -> ChunkBitmap {
         self.table.find(segment_id).map_or(0, |index| self.table[index].held)
+    }
+
+    /// Returns whether `peer_id` is a neighbor, or hosts this peer as a guest. No other peer learns
+    /// of its chunks, so no other pulls them.
+    pub fn gossips_to(&self, peer_id: PeerId) -> bool {
+        self.publisher.has_stream(peer_id)
     }
 
     /// Answers `Subject::Holders`, with suspected holders last. Returns `None` if this peer is

@@ -12,7 +12,7 @@ use heronfs_proto::transfer::{
     Bypass, ChunkDigest, ChunkHeader, Contention, CopyState, HolderEvent, MAX_CHAIN_LENGTH,
     StreamId, UploadFailure, UploadFrame, UploadReply, WriterId,
 };
-use heronfs_proto::{BLOCK_BYTES, Capability, ChunkId, ChunkSize, Identity, PeerId};
+use heronfs_proto::{BLOCK_BYTES, ChunkId, ChunkSize, Identity, PeerId};
 use tokio::io::AsyncWriteExt;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -306,7 +306,6 @@ impl<S: ChunkSink> UploadServer<S> {
             return Err(UploadFailure::Denied);
         }
 
-        header.capability = Capability::default();
         header.downstream.retain(|holder| holder.peer_id != self.local_id);
         let (block_sender, blocks) = watch::channel(Vec::new());
         let (bypass_sender, bypasses) = watch::channel(Vec::new());

@@ -4,8 +4,8 @@ use std::io;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use heronfs_net::{HostDial, HostService, Network};
-use heronfs_proto::BootTime;
+use heronfs_net::{HostConnection, HostDial, HostService, Network};
+use heronfs_proto::{BootTime, PeerId};
 use parking_lot::Mutex;
 use tokio::net::UnixStream;
 use tokio::time::timeout;
@@ -28,6 +28,14 @@ pub(super) struct Connection {
     pub socket: UnixStream,
     /// The time of the latest reply.
     pub used_at: BootTime,
+    /// The server, if it is a storage peer, which reads only with a delegated capability.
+    pub delegate_id: Option<PeerId>,
+}
+
+impl Connection {
+    fn new(socket: UnixStream, delegate_id: Option<PeerId>) -> Self {
+        Self { socket, used_at: BootTime::now(), delegate_id }
+    }
 }
 
 /// A connection that may still need its handshake.
@@ -35,7 +43,7 @@ pub(super) enum Dial {
     Idle(Connection),
     Peer(HostDial),
     /// The handshake runs as a task.
-    Started(AbortOnDropHandle<io::Result<UnixStream>>),
+    Started(AbortOnDropHandle<io::Result<Connection>>),
     Private(Arc<HostCache>),
 }
 
@@ -54,7 +62,7 @@ struct State {
 }
 
 pub(super) struct Connector {
-    network: Network,
+    pub network: Network,
     is_enabled: bool,
     state: Mutex<State>,
 }
@@ -129,11 +137,10 @@ impl Connector {
             Dial::Private(cache) => {
                 let (socket, server_socket) = UnixStream::pair()?;
                 tokio::spawn(cache.serve_client(server_socket, self.network.identity().clone()));
-                Ok(socket)
+                Ok(Connection::new(socket, None))
             }
         };
-        let socket = result.inspect_err(|error| self.report_failure(error))?;
-        Ok(Connection { socket, used_at: BootTime::now() })
+        result.inspect_err(|error| self.report_failure(error))
     }
 
     /// Keeps `connection`, on which no stream is open and no reply is pending.
@@ -158,7 +165,9 @@ async fn finish_handshake(
     network: &Network,
     dial: HostDial,
     greeting_timeout: Duration,
-) -> io::Result<UnixStream> {
+) -> io::Result<Connection> {
     let result = timeout(greeting_timeout, dial.finish(network)).await;
-    Ok(result.inspect_err(|_| tracing::debug!("bypassing a cache whose greeting is late"))??.socket)
+    let HostConnection { socket, remote, .. } =
+        result.inspect_err(|_| tracing::debug!("bypassing a cache whose greeting is late"))??;
+    Ok(Connection::new(socket, remote.is_storage_peer().then_some(remote.key_id)))
 }

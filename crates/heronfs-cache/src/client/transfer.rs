@@ -14,7 +14,7 @@ use futures::future::BoxFuture;
 use heronfs_exchange::{
     Block, BlockId, DeliveredBlock, Extent, Locator, Origin, Scheduler, StreamEvent,
 };
-use heronfs_proto::BootTime;
+use heronfs_proto::{BootTime, PeerId};
 use rustix::net::{RecvFlags, recv};
 use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::UnixStream;
@@ -126,7 +126,7 @@ impl Transfer {
         let (batch_sender, batches) = mpsc::unbounded_channel();
         let is_reusable = tokio::select! {
             biased;
-            result = self.send_requests(&mut writer) => result?,
+            result = self.send_requests(&mut writer, connection.delegate_id) => result?,
             extent = self.deliver_batches(batches) => return Err(Failure::Corrupt(extent.into())),
             Err(error) = self.receive_batches(&mut reader, &mut connection.used_at, batch_sender) => {
                 return Err(error.into());
@@ -139,7 +139,20 @@ impl Transfer {
     }
 
     /// Returns whether the stream has ended with no block in transit.
-    async fn send_requests(&self, writer: &mut WriteHalf<'_>) -> io::Result<bool> {
+    async fn send_requests(
+        &self,
+        writer: &mut WriteHalf<'_>,
+        delegate_id: Option<PeerId>,
+    ) -> io::Result<bool> {
+        let delegate_extent = |mut extent: Extent| {
+            if let Some(delegate_id) = delegate_id {
+                let (network, blob_id) =
+                    (&self.shared.connector.network, extent.segment_id.blob_id);
+                extent.capability =
+                    network.delegate_capability(extent.capability, delegate_id, blob_id);
+            }
+            extent
+        };
         let (mut changes, mut output) = (self.demand.subscribe(), Vec::new());
         let mut forwarded = Forwarded::new(&changes.borrow());
         let is_warming = self.shared.is_warming.load(Ordering::Relaxed);
@@ -154,7 +167,7 @@ impl Transfer {
                     break;
                 }
                 let (extents, limits) = forwarded.take_changes(&demand);
-                let requests = extents.into_iter().map(Request::Push);
+                let requests = extents.into_iter().map(delegate_extent).map(Request::Push);
                 for request in requests.chain(limits.map(Request::Advance)) {
                     encode_frame(&request, &mut output);
                 }

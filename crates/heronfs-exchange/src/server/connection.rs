@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use heronfs_net::{Connection, ConnectionReader, ConnectionWriter, FrameError, Network};
 use heronfs_proto::read::{HEARTBEAT_INTERVAL, MAX_OPEN_BLOBS, ReaderMessage, SourceMessage};
-use heronfs_proto::{BLOCK_BYTES, BlobId, BootTime, Capability, Identity, Role};
+use heronfs_proto::{BLOCK_BYTES, BlobId, BootTime, Capability, Identity, PeerId, Role};
 use tokio::io::AsyncWriteExt;
 use tokio::time::{sleep, timeout};
 
@@ -34,6 +34,11 @@ pub trait Backend: Send + Sync {
     /// Completes when `byte_count` more bytes may be sent.
     fn wait_for_bandwidth(&self, _byte_count: usize) -> impl Future<Output = ()> + Send {
         std::future::ready(())
+    }
+
+    /// Returns whether the storage peer `peer_id` may pull chunks, for which it has no capability.
+    fn permits_pulls(&self, _peer_id: PeerId) -> impl Future<Output = bool> + Send {
+        std::future::ready(false)
     }
 
     /// Returns the message to repeat while [`Self::wait_for_bandwidth`] waits.
@@ -63,6 +68,8 @@ struct ServedConnection<'a, B: Backend> {
     remote: Identity,
     remote_ip: IpAddr,
     capabilities: BTreeMap<BlobId, Capability>,
+    /// [`Backend::permits_pulls`] has returned `true`.
+    is_pull_permitted: bool,
     /// Encoded frames and payloads, in the order of sending.
     output: Vec<Bytes>,
 }
@@ -82,6 +89,7 @@ pub async fn serve_connection(
         remote: connection.remote_identity().clone(),
         remote_ip: remote_address.ip().to_canonical(),
         capabilities: BTreeMap::new(),
+        is_pull_permitted: false,
         output: Vec::new(),
     };
     let (mut reader, mut writer) = connection.into_split();
@@ -109,7 +117,7 @@ impl<B: Backend> ServedConnection<'_, B> {
                 tokio::select! {
                     biased;
                     message = reader.read_frame() => {
-                        self.handle_message(message?)?;
+                        self.handle_message(message?).await?;
                         idle_at = BootTime::now() + IDLE_TIMEOUT;
                     }
                     () = self.backend.wait_for_event() => {}
@@ -122,7 +130,7 @@ impl<B: Backend> ServedConnection<'_, B> {
             while !self.session.has_excess_replies()
                 && let Some(message) = reader.read_frame().now_or_never()
             {
-                self.handle_message(message?)?;
+                self.handle_message(message?).await?;
                 idle_at = BootTime::now() + IDLE_TIMEOUT;
             }
             self.send_replies(writer).await?;
@@ -153,6 +161,12 @@ impl<B: Backend> ServedConnection<'_, B> {
         };
         let capability = (self.capabilities.get(&blob_id))
             .ok_or_else(|| ServeError::Denied(format!("blob {blob_id} is not open")))?;
+        if self.is_pull_permitted
+            && capability.0.is_empty()
+            && !matches!(message, ReaderMessage::Join { .. })
+        {
+            return Ok(());
+        }
         let permit = (self.network.verify_read_capability(capability, &self.remote, blob_id))
             .map_err(|error| ServeError::Denied(error.to_string()))?;
         match message {
@@ -163,7 +177,14 @@ impl<B: Backend> ServedConnection<'_, B> {
         }
     }
 
-    fn handle_message(&mut self, mut message: ReaderMessage) -> Result<(), ServeError> {
+    async fn handle_message(&mut self, mut message: ReaderMessage) -> Result<(), ServeError> {
+        if let ReaderMessage::Open { capability, .. } = &message
+            && capability.0.is_empty()
+            && self.remote.is_storage_peer()
+            && !self.is_pull_permitted
+        {
+            self.is_pull_permitted = self.backend.permits_pulls(self.remote.key_id).await;
+        }
         self.authorize_message(&message)?;
         match &mut message {
             ReaderMessage::Join { reader: Some(reader), .. } => {

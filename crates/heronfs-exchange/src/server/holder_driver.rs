@@ -8,7 +8,7 @@ use std::time::Duration;
 use heronfs_net::{Connection, Network};
 use heronfs_proto::read::SourceMessage;
 use heronfs_proto::transfer::TrafficClass;
-use heronfs_proto::{BootTime, ChunkId};
+use heronfs_proto::{BootTime, ChunkId, PeerId};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::task::AbortHandle;
@@ -39,6 +39,11 @@ pub trait ChunkSource: Send + Sync + 'static {
 
     /// Asks for a re-hash of a chunk that failed a reader's verification.
     fn report_suspect_chunk(&self, chunk_id: ChunkId);
+
+    /// Returns whether the storage peer `peer_id` may pull chunks, for which it has no capability.
+    fn permits_pulls(&self, _peer_id: PeerId) -> impl Future<Output = bool> + Send {
+        std::future::ready(false)
+    }
 
     /// Returns the ticket for a pull that starts now.
     fn issue_pull_ticket(&self, class: TrafficClass, chunk_id: ChunkId) -> Self::PullTicket;
@@ -170,6 +175,10 @@ impl<Source: ChunkSource> Backend for HolderBackend<'_, Source> {
             self.server.served_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
         }
         self.server.source.wait_for_bandwidth(self.pull.map(|(_, ticket)| ticket), byte_count)
+    }
+
+    fn permits_pulls(&self, peer_id: PeerId) -> impl Future<Output = bool> + Send {
+        self.server.source.permits_pulls(peer_id)
     }
 
     fn build_heartbeat(&self) -> Option<SourceMessage> {

@@ -2,7 +2,7 @@ use std::time::{Duration, SystemTime};
 
 use heronfs_net::{CapabilityError, Network, SignatureError};
 use heronfs_proto::{
-    Access, BlobId, Capability, CapabilityTerms, ChunkId, GrantRemoval, Revocations, Role, VolumeId,
+    Access, BlobId, Capability, CapabilityTerms, ChunkId, GrantRemoval, Revocations, VolumeId,
 };
 
 use crate::Cluster;
@@ -103,7 +103,7 @@ fn capability_grants_only_its_blobs_access_and_key() {
 }
 
 #[test]
-fn capability_needs_a_valid_peer_as_its_signer() {
+fn capability_needs_a_valid_index_peer_as_its_signer() {
     let cluster = Cluster::new();
     let (holder, user) = (cluster.create_peer(), cluster.create_user("analyst"));
     let blob_id = build_blob_id(1);
@@ -114,7 +114,9 @@ fn capability_needs_a_valid_peer_as_its_signer() {
         holder.verify_capability(capability, user.identity(), blob_id, Access::Read)
     };
     assert!(matches!(verify(&Capability::default()), Err(CapabilityError::Missing)));
-    assert!(matches!(verify(&issue(&user)), Err(CapabilityError::WrongIssuer(Role::User))));
+    for signer in [&user, &Network::new(&cluster.admin).unwrap()] {
+        assert!(matches!(verify(&issue(signer)), Err(CapabilityError::WrongIssuer(_))));
+    }
     let foreign = issue(&Cluster::new().create_peer());
     assert!(matches!(verify(&foreign), Err(CapabilityError::Invalid(_))));
 
@@ -130,14 +132,61 @@ fn capability_needs_a_valid_peer_as_its_signer() {
 }
 
 #[test]
-fn peers_and_administrators_need_no_capability() {
+fn index_peers_and_administrators_need_no_capability() {
     let cluster = Cluster::new();
     let (peer, blob_id) = (cluster.create_peer(), build_blob_id(1));
     for identity in [peer.identity(), cluster.admin.identity()] {
-        let capability = peer.issue_capability(identity, &build_terms(&[blob_id], Access::Write));
+        let capability = peer.issue_capability(identity, &build_terms(&[blob_id], Access::Read));
         assert!(capability.0.is_empty());
         peer.verify_capability(&capability, identity, blob_id, Access::Write).unwrap();
     }
+}
+
+#[test]
+fn storage_peer_uploads_only_with_the_capability_of_a_writer() {
+    let cluster = Cluster::new();
+    let (holder, forwarder) = (cluster.create_peer(), cluster.create_storage_peer(1));
+    let is_permitted = |capability: &Capability, sequence, access| {
+        let blob_id = build_blob_id(sequence);
+        holder.verify_capability(capability, forwarder.identity(), blob_id, access).is_ok()
+    };
+    assert!(!is_permitted(&Capability::default(), 1, Access::Write));
+    assert!(!is_permitted(&Capability::default(), 1, Access::Read));
+    for writer in [cluster.create_user("analyst").identity(), cluster.admin.identity()] {
+        let [read, write] = [Access::Read, Access::Write]
+            .map(|it| holder.issue_capability(writer, &build_terms(&[build_blob_id(1)], it)));
+        assert!(is_permitted(&write, 1, Access::Write));
+        assert!(!is_permitted(&write, 2, Access::Write) && !is_permitted(&read, 1, Access::Write));
+        assert!(!is_permitted(&write, 1, Access::Read) && !is_permitted(&read, 1, Access::Read));
+    }
+}
+
+#[test]
+fn delegation_permits_one_peer_to_read_one_blob_while_its_signer_may() {
+    let cluster = Cluster::new();
+    let (holder, user) = (cluster.create_peer(), cluster.create_user("analyst"));
+    let [cache, other] = [1, 2].map(|serial| cluster.create_storage_peer(serial));
+    let (blob_ids, cache_id) = ([1, 2].map(build_blob_id), cache.identity().key_id);
+    let issued = holder.issue_capability(user.identity(), &build_terms(&blob_ids, Access::Write));
+    let delegated = user.delegate_capability(issued.clone(), cache_id, blob_ids[0]);
+    let is_permitted = |capability: &Capability, remote: &Network, index: usize, access| {
+        holder.verify_capability(capability, remote.identity(), blob_ids[index], access).is_ok()
+    };
+    let may_read = |capability: &_, remote| is_permitted(capability, remote, 0, Access::Read);
+    assert_eq!([&cache, &user, &other].map(|it| may_read(&delegated, it)), [true, true, false]);
+    assert!(!is_permitted(&delegated, &cache, 1, Access::Read));
+    assert!(!is_permitted(&delegated, &cache, 0, Access::Write));
+    for capability in [Capability::default(), issued, delegated.clone()] {
+        let forged = cache.delegate_capability(capability, other.identity().key_id, blob_ids[0]);
+        assert!(!may_read(&forged, &cache) && !may_read(&forged, &other));
+    }
+    let admin = Network::new(&cluster.admin).unwrap();
+    let of_admin = admin.delegate_capability(Capability::default(), cache_id, blob_ids[0]);
+    assert!(may_read(&of_admin, &cache) && !is_permitted(&of_admin, &cache, 1, Access::Read));
+
+    let grant_removals = vec![build_grant_removal("analyst", Access::None, 11)];
+    holder.add_revocations(Revocations { grant_removals, ..Revocations::from_names(["admin"]) });
+    assert!(!may_read(&delegated, &cache) && !may_read(&of_admin, &cache));
 }
 
 #[test]

@@ -34,6 +34,10 @@ impl Cluster {
         Network::new(&self.fleet).unwrap()
     }
 
+    fn create_storage_peer(&self, serial: u32) -> Network {
+        Network::new(&self.fleet.derive_ephemeral_machine(serial).unwrap()).unwrap()
+    }
+
     fn create_user(&self, name: &str) -> Network {
         Network::new(&self.admin.issue(Role::User, name).unwrap()).unwrap()
     }

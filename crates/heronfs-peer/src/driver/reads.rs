@@ -10,7 +10,7 @@ use heronfs_exchange::{
     CachedBlocks, ChunkSource, DiskClass, DiskJob, DiskRead, DiskStatus, LoadedBlocks,
 };
 use heronfs_proto::transfer::TrafficClass;
-use heronfs_proto::{BootTime, ChunkId};
+use heronfs_proto::{BootTime, ChunkId, PeerId};
 use heronfs_store::{BlockRead, Store, StoreError};
 use parking_lot::Mutex;
 
@@ -122,6 +122,11 @@ impl ChunkSource for StoredChunks {
                 suspect_ids.lock().remove(&chunk_id);
             });
         }
+    }
+
+    async fn permits_pulls(&self, peer_id: PeerId) -> bool {
+        let permits_pulls = move |core: &mut crate::PeerCore| core.replica().gossips_to(peer_id);
+        self.plane.core.access_core(permits_pulls).await.unwrap_or(false)
     }
 
     fn issue_pull_ticket(&self, class: TrafficClass, chunk_id: ChunkId) -> PullTicket {

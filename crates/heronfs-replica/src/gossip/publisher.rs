@@ -178,6 +178,10 @@ impl Publisher {
         stream.send_digest(outbox);
     }
 
+    pub fn has_stream(&self, peer_id: PeerId) -> bool {
+        self.streams.contains_key(&peer_id)
+    }
+
     pub fn set_contact(&mut self, contact: Contact) {
         self.streams.entry(contact.peer_id).and_modify(|stream| stream.contact = contact);
     }

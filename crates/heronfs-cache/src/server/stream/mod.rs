@@ -135,11 +135,14 @@ impl Stream<'_> {
         let _ = self.state.subscribe().wait_for(is_ready).await;
     }
 
-    /// Checks the client's own capability: the peer's credential would permit every blob.
+    /// Checks that the capability is the client's own, and that this peer can fetch with it. A client
+    /// of release 0.2.0 delegates nothing to a storage peer, and reads directly after the refusal.
     fn authorize_extent(&self, extent: &Extent) -> io::Result<()> {
         let Extent { capability, segment_id, .. } = extent;
         let network = &self.cache.network;
-        let permit = network.verify_read_capability(capability, self.client, segment_id.blob_id);
+        let verify =
+            |reader| network.verify_read_capability(capability, reader, segment_id.blob_id);
+        let permit = verify(network.identity()).and_then(|_| verify(self.client));
         if !permit.map_err(io::Error::other)?.allows_blocks(extent.blocks.clone()) {
             return Err(io::Error::other(format!(
                 "the capability excludes blocks in {:?}",
