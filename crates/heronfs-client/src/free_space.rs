@@ -73,6 +73,7 @@ mod tests {
             availability_tier: None,
             host_name: String::new(),
             extra_position_count: 0,
+            is_storage_only: false,
         }));
         peers.sort_by_key(|peer| peer.contact.peer_id.ring_key());
         peers

@@ -100,6 +100,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         availability_tier: None,
         host_name: String::new(),
         extra_position_count: 0,
+        is_storage_only: false,
     }));
     let mut silent_listeners = Vec::new();
     for (index, (listener, network)) in stubs.into_iter().enumerate() {

@@ -127,6 +127,7 @@ impl RevocationList {
             names,
             machines,
             grant_removals: users.values().flat_map(BTreeMap::values).cloned().collect(),
+            signed_lists: Vec::new(),
         }
     }
 }

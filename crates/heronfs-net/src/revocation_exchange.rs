@@ -38,7 +38,7 @@ const MIN_SEQUENCES_FILE_NAME: &str = "capability-expiry";
 const MIN_SEQUENCES_STORE_INTERVAL: Duration = Duration::from_secs(300);
 
 /// While no machine is revoked, this equals the digest of release 0.2.0.
-fn compute_digest(Revocations { names, grant_removals, machines }: &Revocations) -> [u8; 32] {
+fn compute_digest(Revocations { names, grant_removals, machines, .. }: &Revocations) -> [u8; 32] {
     let mut bytes = encode(&(names, grant_removals));
     if !machines.is_empty() {
         bytes.extend(encode(machines));
@@ -76,6 +76,7 @@ impl RevocationExchange {
             names: load_list(&data_directory.join(NAMES_FILE_NAME)),
             grant_removals: load_list(&data_directory.join(GRANT_REMOVALS_FILE_NAME)),
             machines: load_list(&data_directory.join(MACHINES_FILE_NAME)),
+            signed_lists: Vec::new(),
         });
         let min_sequences: Vec<_> = load_list(&data_directory.join(MIN_SEQUENCES_FILE_NAME));
         let expiry = &pool.network().trust_store().capability_expiry;
@@ -260,6 +261,7 @@ fn subtract_revocations(list: &Revocations, known: &Revocations) -> Revocations 
         names: subtract_items(&list.names, &known.names),
         grant_removals: subtract_items(&list.grant_removals, &known.grant_removals),
         machines: list.machines.subtract(&known.machines),
+        signed_lists: Vec::new(),
     }
 }
 

@@ -37,6 +37,9 @@ pub struct PeerSummary {
     /// The number of its ring positions beyond the first.
     #[serde(default)]
     pub extra_position_count: u8,
+    /// It is enrolled, so it takes no role in an index group.
+    #[serde(default)]
+    pub is_storage_only: bool,
 }
 
 impl PeerSummary {

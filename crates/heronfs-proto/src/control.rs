@@ -1,15 +1,17 @@
 //! Everything that a control connection carries: one-way messages between peers, and calls.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::admin::{PeerStatus, RetireProgress, ScrubProgress};
 use crate::consensus::{ConsensusMessage, GroupRequest, GroupResponse};
+use crate::enrollment::MachineTerms;
 use crate::index::{Consistency, IndexRequest, IndexResponse, Query};
-use crate::replica::ReplicaMessage;
-use crate::ring::RingMessage;
+use crate::replica::{ReplicaBody, ReplicaMessage};
+use crate::ring::{DirectoryMessage, PeerInfo, RingMessage};
 use crate::{
     ChunkBitmap, Contact, ExtraPositions, FeatureLevel, FeatureLevels, Identity, PeerId,
     Revocations, RingKey, SegmentDigest, SegmentId,
@@ -25,8 +27,25 @@ pub enum PeerMessage {
     Replica(ReplicaMessage),
     /// Raft and recovery.
     Consensus(ConsensusMessage),
-    /// The sender is a voter of an index group. It refreshes this at the swarm of the group's key.
+    /// The sender is a voter of an index group. It refreshes this at the index swarm of the group's key.
     VoterRegistration(VoterRegistration),
+    /// The search for index peers.
+    Directory(DirectoryMessage),
+}
+
+impl PeerMessage {
+    /// Returns whether a storage peer whose certificate has `terms` may send this message.
+    pub fn is_permitted_by(&self, terms: &MachineTerms) -> bool {
+        let sender = match self {
+            Self::Consensus(_) | Self::VoterRegistration(_) => return false,
+            Self::Ring(RingMessage { sender, .. })
+            | Self::Directory(DirectoryMessage { sender, .. })
+            | Self::Replica(ReplicaMessage { body: ReplicaBody::Register(sender), .. }) => sender,
+            Self::Replica(_) => return true,
+        };
+        sender.storage_only
+            && u16::from(sender.extra_position_count) < terms.max_ring_positions.max(1)
+    }
 }
 
 /// A voter's view of its index group.
@@ -106,10 +125,10 @@ pub enum Request {
     Resolve(Subject),
     /// Like [`Self::Resolve`], but each peer forwards it to one neighbor only.
     Forward(Subject),
-    /// Asks any peer to send a query to a voter, with the caller's rights. The reply is
-    /// [`Response::Relayed`].
+    /// Asks an index peer to send a query to a voter, with the caller's rights. The reply is
+    /// [`Response::Relayed`]. A storage peer names index peers instead, in a [`Response::Location`].
     RelayQuery(GroupQuery),
-    /// The query of a [`Self::RelayQuery`], sent to a voter. For peers. The reply is
+    /// The query of a [`Self::RelayQuery`], sent to a voter. For index peers. The reply is
     /// [`Response::Index`].
     DelegatedQuery {
         /// The client that the peer has authenticated.
@@ -134,9 +153,32 @@ pub enum Request {
     /// Like [`Self::RelayConfirmation`], for [`Self::CompareCopies`]. The reply of a holder of release
     /// 0.2.0 is [`Response::Copies`].
     RelayComparison(PeerId, Vec<(SegmentId, SegmentDigest)>),
+    /// Asks an index peer for itself and its nearest index peers. The reply is [`Response::IndexPeers`].
+    ListIndexPeers,
 }
 
 impl Request {
+    /// Returns whether only an index peer may see this request, and give its reply.
+    pub fn requires_index_peer(&self) -> bool {
+        matches!(
+            self,
+            Self::Index { .. }
+                | Self::IndexAtLevel(..)
+                | Self::RelayQuery(_)
+                | Self::DelegatedQuery { .. }
+                | Self::Group(_)
+                | Self::ListIndexPeers
+        )
+    }
+
+    /// Returns what to send to a storage peer instead of this request, or `None` if the call fails.
+    pub fn adapt_to_storage_peer(self) -> Option<Self> {
+        match self {
+            Self::RelayQuery(query) => Some(Self::Locate(Subject::IndexSwarm(query.group))),
+            request => Some(request).filter(|request| !request.requires_index_peer()),
+        }
+    }
+
     /// Returns the time for which the caller waits, if the request states one.
     pub fn get_timeout_mut(&mut self) -> Option<&mut Duration> {
         match self {
@@ -204,6 +246,8 @@ pub enum Response {
     /// The reply to [`Request::CompareCopies`]: for each segment, the chunks as in [`Self::Copies`],
     /// and the digest of those that the caller's digest covers.
     ComparedCopies(Vec<(ChunkBitmap, SegmentDigest)>),
+    /// The reply to [`Request::ListIndexPeers`].
+    IndexPeers(Vec<Arc<PeerInfo>>),
 }
 
 /// A call ended without a [`Response`].
@@ -236,13 +280,20 @@ pub enum Subject {
     Voters(RingKey),
     /// The peer at exactly this key, even if it is detached from the ring: [`Answer::Peers`].
     Peer(RingKey),
+    /// The 10 nearest index peers on each side of a key, at which its voters register: [`Answer::Peers`].
+    IndexSwarm(RingKey),
 }
 
 impl Subject {
+    /// Returns whether the lookup is routed among the index peers, by their IDs alone.
+    pub fn is_routed_by_index_peers(self) -> bool {
+        matches!(self, Self::Voters(_) | Self::IndexSwarm(_))
+    }
+
     /// Returns the key that the lookup is routed to.
     pub fn ring_key(self) -> RingKey {
         match self {
-            Self::Swarm(key) | Self::Voters(key) | Self::Peer(key) => key,
+            Self::Swarm(key) | Self::Voters(key) | Self::Peer(key) | Self::IndexSwarm(key) => key,
             Self::Holders(segment_id) | Self::Placement(segment_id) => segment_id.ring_key(),
         }
     }

@@ -129,6 +129,9 @@ pub struct Revocations {
     /// The revoked machines.
     #[serde(default)]
     pub machines: MachineSet,
+    /// Lists that index peers have signed. Of what a storage peer sends, only these count.
+    #[serde(default)]
+    pub signed_lists: Vec<Bytes>,
 }
 
 impl Revocations {
@@ -136,7 +139,7 @@ impl Revocations {
     pub fn from_names(names: impl IntoIterator<Item = impl Into<String>>) -> Self {
         let (mut names, mut serials) = (Vec::from_iter(names.into_iter().map(Into::into)), vec![]);
         names.retain(|name| MachineName::parse(name).map(|it| serials.push(it.serial)).is_none());
-        Self { names, grant_removals: Vec::new(), machines: serials.into_iter().collect() }
+        Self { names, machines: serials.into_iter().collect(), ..Self::default() }
     }
 
     /// Returns whether the credential or the machine `name` is revoked.

@@ -59,6 +59,9 @@ pub struct PeerInfo {
     /// The number of nights that `off_night_count` covers, at most 28.
     #[serde(default)]
     pub observed_night_count: u8,
+    /// It is enrolled, so it takes no role in an index group. See [`crate::Identity::is_index_peer`].
+    #[serde(default)]
+    pub storage_only: bool,
 }
 
 impl PeerInfo {
@@ -85,6 +88,7 @@ impl PeerInfo {
             host_name: String::new(),
             extra_position_count: 0,
             observed_night_count: 0,
+            storage_only: false,
         }
     }
 
@@ -167,6 +171,28 @@ pub enum RingBody {
     DialBack,
     /// Answers [`Self::DialBack`], with the address that was dialed.
     DialResult(SocketAddr, DialOutcome),
+}
+
+/// A message by which peers find the index peers. Like a [`RingMessage`], it proves that `sender` is live.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DirectoryMessage {
+    /// The sending process.
+    pub sender: Arc<PeerInfo>,
+    /// The request or reply.
+    pub body: DirectoryBody,
+}
+
+/// The content of a [`DirectoryMessage`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DirectoryBody {
+    /// Requests an [`Self::Ack`].
+    Probe,
+    /// Answers a probe, or announces a change to the sender's [`PeerInfo`].
+    Ack,
+    /// Requests a [`Self::List`].
+    ListRequest,
+    /// The other index peers that the sender knows.
+    List(Vec<Contact>),
 }
 
 /// The result of a new connection to a peer's advertised address.

@@ -312,6 +312,7 @@ impl PeerCore {
             PeerMessage::Consensus(message) => {
                 self.send_to_index(IndexInput::Message { sender: sender_id, message });
             }
+            PeerMessage::Directory(_) => {}
             PeerMessage::VoterRegistration(registration) => {
                 self.voter_records.insert_record(now, sender_id, &registration);
                 self.check_registered_voter(now, registration.group, sender_id);

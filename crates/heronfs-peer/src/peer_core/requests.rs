@@ -25,6 +25,7 @@ fn requires_admin(request: &Request) -> bool {
         | Request::CompareCopies(_)
         | Request::RelayComparison(..)
         | Request::GetStatus
+        | Request::ListIndexPeers
         | Request::GetFeatureLevels
         | Request::ListRevocations { .. }
         | Request::AddRevocations(_)
@@ -76,6 +77,7 @@ impl PeerCore {
                 return self.send_to_index(IndexInput::GroupRequest { token, identity, request });
             }
             Request::ListRevocations { .. }
+            | Request::ListIndexPeers
             | Request::AddRevocations(_)
             | Request::IndexAtLevel(..)
             | Request::GetFeatureLevels
@@ -137,7 +139,7 @@ impl PeerCore {
     fn locate_subject(&self, now: BootTime, subject: Subject) -> Location {
         let (view, key) = (self.view(), subject.ring_key());
         let answer = match subject {
-            Subject::Swarm(_) => view.get_swarm(key).map(|swarm| {
+            Subject::Swarm(_) | Subject::IndexSwarm(_) => view.get_swarm(key).map(|swarm| {
                 Answer::Peers(swarm.list_members().map(|peer| peer.contact).collect())
             }),
             Subject::Holders(segment_id) => {

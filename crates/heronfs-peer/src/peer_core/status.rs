@@ -26,6 +26,7 @@ fn summarize_peer(peer: &PeerInfo) -> PeerSummary {
         availability_tier: Some(peer.get_availability_tier()),
         host_name: peer.host_name.clone(),
         extra_position_count: peer.extra_position_count,
+        is_storage_only: peer.storage_only,
     }
 }
 

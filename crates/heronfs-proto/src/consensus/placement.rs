@@ -121,6 +121,7 @@ pub fn rank_founders(
             host_id: BuildHasherDefault::<DefaultHasher>::new().hash_one(address),
             leaving: summary.is_leaving,
             retiring: summary.is_retiring,
+            storage_only: summary.is_storage_only,
             min_hourly_uptime_percent: if summary.is_stable { 100 } else { 0 },
             availability_tier: summary.availability_tier,
             ..PeerInfo::new(summary.contact, Incarnation(0))
@@ -142,7 +143,7 @@ pub fn rank_founders(
 
 /// Returns whether `peer` accepts a new role as a voter.
 pub fn can_become_voter(peer: &PeerInfo) -> bool {
-    peer.has_counted_copies() && !peer.retiring
+    peer.has_counted_copies() && !peer.retiring && !peer.storage_only
 }
 
 #[cfg(test)]
