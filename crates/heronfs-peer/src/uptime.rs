@@ -149,7 +149,8 @@ impl UptimeRating {
         let tier = if has_habits { self.tier } else { Self::from_setting(is_always_on).tier };
         let has_history = self.observed_night_count > 0;
         local.availability_tier = Some(tier);
-        local.off_night_count = (self.observed_night_count == 28).then_some(self.off_night_count);
+        local.off_night_count = has_history.then_some(self.off_night_count);
+        local.observed_night_count = self.observed_night_count;
         // Release 0.2.0 prefers peers from 55 percent, and itself announces 50 on its first day.
         let unrated_percent = if has_history { 75 } else { 50 };
         local.min_hourly_uptime_percent = [100, 100, unrated_percent, 25, 0][tier.get_index()];
@@ -160,7 +161,8 @@ impl UptimeRating {
 /// tiers would follow luck: copies would gather on a few peers, and move again every week.
 pub fn detect_habits<'a>(peers: impl Iterator<Item = &'a PeerInfo> + Clone) -> bool {
     let get_counts = |peer: &PeerInfo| {
-        let observed_count = RATED_NIGHT_COUNT as u8;
+        let observed_count =
+            (peer.observed_night_count > 0).then_some(peer.observed_night_count)?;
         Some((f64::from(peer.off_night_count?.min(observed_count)), f64::from(observed_count)))
     };
     let counts = peers.filter_map(get_counts);

@@ -133,7 +133,7 @@ pub struct SegmentFlags {
     pub is_uploading: bool,
     /// The peer has marked chunks, or is deleting them.
     pub is_dropping: bool,
-    /// The peer is outside the segment's swarm.
+    /// The peer is outside the segment's swarm, or offers its copy to a better availability tier.
     pub is_guest: bool,
     /// The index has told the peer that the blob is dead. For a receiver that is only a hint.
     pub is_dead: bool,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use heronfs_proto::ring::PeerInfo;
-use heronfs_proto::{ClusterParameters, MIN_COPIES};
+use heronfs_proto::{ClusterParameters, MIN_COPIES, PeerId};
 
 use crate::PeerClass;
 
@@ -15,11 +15,13 @@ const MAX_TRAILER_BYTES: u64 = 64 << 10;
 pub struct ReplicaConfig {
     /// The chunk size and the target copy count.
     pub parameters: ClusterParameters,
-    /// A segment that stays below its target copy count for this long is refilled.
+    /// A segment that stays below its target copy count for this long is refilled, unless many peers are absent.
     pub absence_timeout: Duration,
     /// The wall-clock time of the start, in seconds since 1970. It only lets `absence_timeout`
     /// span restarts, so an error delays or advances a refill and has no other effect.
     pub start_unix_seconds: u64,
+    /// The neighbors before the start. They count as absent until they appear.
+    pub former_neighbor_ids: Vec<PeerId>,
     /// The seed of every random choice. It must differ between starts.
     pub random_seed: u64,
     /// The rules. Every peer of a cluster must use the same.
@@ -34,6 +36,7 @@ impl ReplicaConfig {
             parameters,
             absence_timeout,
             start_unix_seconds,
+            former_neighbor_ids: Vec::new(),
             random_seed,
             policy: Policy::default(),
         }

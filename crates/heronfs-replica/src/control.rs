@@ -11,6 +11,7 @@ use heronfs_ring::{DownReason, PeerInfo, RingEvent, SWARM_PEERS_PER_SIDE, View};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::absences::Absences;
 use crate::backoff::Deadline;
 use crate::chunk_reads::ChunkReads;
 use crate::drop::Drops;
@@ -30,6 +31,7 @@ use crate::segment::FillState;
 use crate::stored_metadata::{Marker, decode_fill_state};
 use crate::summary::Totals;
 use crate::table::SegmentTable;
+use crate::tier_moves::TierMoves;
 use crate::{DeleteReason, ReplicaConfig, ReplicaInput, ReplicaOutput};
 
 /// A joining peer subscribes after its view has been unchanged for this long. A partial view has a
@@ -64,6 +66,8 @@ pub struct ReplicaControl {
     pub(crate) drops: Drops,
     pub(crate) eviction: Eviction,
     pub(crate) guest: Guest,
+    pub(crate) tier_moves: TierMoves,
+    pub(crate) absences: Absences,
     pub(crate) reclaim: Reclaim,
     pub(crate) checks: IndexChecks,
     pub(crate) epochs: KnownEpochs,
@@ -113,6 +117,8 @@ impl ReplicaControl {
     ) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(config.random_seed ^ view.local().incarnation.0);
         let mut control = Self {
+            absences: Absences::new(now, &config),
+            tier_moves: TierMoves::new(now),
             config,
             start_time: now,
             subscriber: Subscriber::new(rng.random()),
@@ -162,6 +168,7 @@ impl ReplicaControl {
                 Some(Marker::Epoch { volume_id, epoch, is_superseded }) => {
                     control.epochs.insert_epoch((volume_id, epoch), is_superseded);
                 }
+                Some(Marker::Absence(absence)) => control.absences.restore_absence(absence),
                 None => {
                     let index = control.table.find_or_insert(key);
                     control.table[index].fill = decode_fill_state(&bytes);
@@ -248,6 +255,12 @@ impl ReplicaControl {
             self.evict_copies(now, view);
         }
         self.start_guest_round(now);
+        if self.absences.deadline.take_if_due(now) {
+            self.absences.review_absences(now, self.get_unix_seconds(now), view, &mut self.outbox);
+        }
+        if self.tier_moves.deadline.take_if_due(now) {
+            self.continue_tier_moves(now, view);
+        }
         self.run_pending_work(now, view);
         self.publisher.handle_timeout(now, view.local(), &mut self.outbox);
         self.update_next_timeout(now);
@@ -277,6 +290,8 @@ impl ReplicaControl {
             self.drops.poll_timeout(),
             self.eviction.deadline.0,
             self.guest.poll_timeout(),
+            self.absences.deadline.0,
+            self.tier_moves.deadline.0,
         ];
         let deadline = deadlines.into_iter().flatten().min();
         // A deadline that has passed before it is set is no sign of lag.
@@ -372,11 +387,15 @@ impl ReplicaControl {
     fn handle_ring_event(&mut self, now: BootTime, view: &View, event: RingEvent) {
         match event {
             RingEvent::Up(peer) | RingEvent::Restarted(peer) => {
+                self.absences.record_arrival(peer.peer_id());
                 self.move_delay.record_join(now, view, peer.get_positions());
                 self.publisher.add_neighbor(peer.contact, &mut self.outbox);
                 self.subscribe_to_neighbor(now, peer);
             }
             RingEvent::Down(peer, reason) => {
+                if matches!(reason, DownReason::Silent | DownReason::Exited) {
+                    self.absences.record_departure(self.get_unix_seconds(now), &peer);
+                }
                 self.publisher.remove_neighbor(now, peer.peer_id());
                 let is_live = matches!(reason, DownReason::Displaced | DownReason::Detached)
                     && !peer.unreachable;
@@ -430,6 +449,7 @@ impl ReplicaControl {
             }
         }
         self.move_delay.update_ranges(now, view);
+        self.absences.update_verdicts(self.get_unix_seconds(now), view);
         self.subscriber.update_range(now, view);
     }
 

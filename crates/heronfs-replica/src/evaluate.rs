@@ -94,6 +94,7 @@ impl ReplicaControl {
             gossip_delay: self.lag.get_delay(now),
             burst_size: self.lag.get_burst_size(),
             config: &self.config,
+            absences: &self.absences,
             view,
             swarm,
             subscriber: &self.subscriber,
@@ -189,7 +190,7 @@ impl ReplicaControl {
         Census::new(segment, view.local(), self.get_local_state(now, segment), &self.subscriber)
     }
 
-    fn get_unix_seconds(&self, now: BootTime) -> u32 {
+    pub(crate) fn get_unix_seconds(&self, now: BootTime) -> u32 {
         let seconds =
             self.config.start_unix_seconds.saturating_add((now - self.start_time).as_secs());
         u32::try_from(seconds).unwrap_or(u32::MAX)
@@ -210,13 +211,18 @@ impl ReplicaControl {
         let remaining = segment
             .fill
             .get_remaining_absence(self.get_unix_seconds(now), self.config.absence_timeout);
+        let is_postponed = || {
+            let since = segment.fill.below_target_since.unwrap_or_default();
+            self.absences.postpones_refill(self.get_unix_seconds(now), since)
+        };
         let is_holder = segment.held != 0;
         let flags = SegmentFlags {
             is_filling: is_holder && segment.fill.is_filling,
-            is_overdue: is_holder && remaining == Some(Duration::ZERO),
+            is_overdue: is_holder && remaining == Some(Duration::ZERO) && !is_postponed(),
             is_uploading: !activity.uploads.is_empty(),
             is_dropping: activity.marked | activity.deleting != 0,
-            is_guest: is_holder && !self.is_member(segment.key),
+            is_guest: is_holder
+                && (!self.is_member(segment.key) || self.tier_moves.is_offered(segment.id)),
             is_dead: false,
         };
         let pulling =

@@ -5,6 +5,7 @@
 //! peer should do. `pull`, `drop`, `guest` and `reclaim` carry that out. `index_checks` sends every
 //! question to an index: whether a blob is dead, and the hashes for a `comparison`.
 
+mod absences;
 mod backoff;
 mod chunk_reads;
 mod comparison;
@@ -32,15 +33,16 @@ mod segment;
 mod stored_metadata;
 mod summary;
 mod table;
+mod tier_moves;
 
 pub use config::{Policy, ReplicaConfig};
 pub use control::ReplicaControl;
 pub use heronfs_proto::replica::ReplicaMessage;
 pub use interface::*;
 pub use plan::rank::{
-    BEST_TIER_COPY_COUNT, PeerClass, RankPurpose, Ranking, accepts_uploads, get_upload_room_bytes,
-    rank_for_placement,
+    PeerClass, RankPurpose, Ranking, accepts_uploads, get_upload_room_bytes, rank_for_placement,
 };
+pub use plan::tier::{TierMove, select_tier_move};
 pub use stored_metadata::requires_metadata_sync;
 
 /// The uptime from which release 0.2.0 prefers a peer.

@@ -231,7 +231,7 @@ impl ReplicaControl {
             // Peers that pull from one source start at different chunks, and then serve each other.
             let seed = view.local().peer_id().ring_key().0
                 ^ (claim_time - BootTime::ZERO).as_nanos() as u64;
-            let offset = crate::plan::rank::mix_hash(seed) as u32 % CHUNKS_PER_SEGMENT;
+            let offset = heronfs_proto::mix_hash(seed) as u32 % CHUNKS_PER_SEGMENT;
             let bit = 1u64.rotate_left(waiting.rotate_right(offset).trailing_zeros() + offset);
             state.active |= bit;
 

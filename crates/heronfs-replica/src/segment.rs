@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use heronfs_proto::replica::{SegmentFlags, SegmentState};
-use heronfs_proto::{BootTime, ChunkBitmap, RingKey, SegmentId};
+use heronfs_proto::{AvailabilityTier, BootTime, ChunkBitmap, RingKey, SegmentId};
 use serde::{Deserialize, Serialize};
 
 use crate::backoff::{Backoff, Deadline};
@@ -24,6 +24,9 @@ pub(crate) struct Segment {
     pub is_dead: bool,
     /// The publisher has a state for this segment that is not the default.
     pub is_published: bool,
+    /// The local peer's tier when it moved its copy to a better one. It moves no later copy while it has
+    /// that tier, so moves end even if receivers fail or views differ.
+    pub moved_from_tier: Option<AvailabilityTier>,
     /// This segment's share of the totals in a status report.
     pub histogram: SegmentHistogram,
     /// The time of the next evaluation.
@@ -110,6 +113,7 @@ impl Segment {
             fill: FillState::default(),
             is_dead: false,
             is_published: false,
+            moved_from_tier: None,
             histogram: SegmentHistogram::default(),
             deadline: Deadline::default(),
             activity: None,

@@ -9,8 +9,8 @@ use heronfs_proto::{BlobId, BootTime, RingKey, SegmentId};
 use slab::Slab;
 
 use crate::backoff::Deadline;
-use crate::plan::rank::mix_hash;
 use crate::segment::Segment;
+use heronfs_proto::mix_hash;
 
 /// The index of a segment in the table. It is reused after the segment is removed.
 pub(crate) type SegmentIndex = usize;

@@ -27,6 +27,8 @@ pub struct SimulationConfig {
     pub disk_latency: Range<Duration>,
     /// The longest graceful leave.
     pub leave_timeout: Duration,
+    /// Replaces the product's default absence timeout.
+    pub absence_timeout: Option<Duration>,
     /// The timeout of each step of a client operation.
     pub client_timeout: Duration,
     /// The interval between background scrubs of each index database.
@@ -49,6 +51,7 @@ impl SimulationConfig {
             latency: Duration::from_micros(100)..Duration::from_millis(1),
             hardware: Profile::GIGABIT.with_disks(0.05),
             disk_latency: Duration::from_micros(200)..Duration::from_millis(5),
+            absence_timeout: None,
             leave_timeout: Duration::from_secs(20),
             client_timeout: Duration::from_secs(30),
             index_scrub_period: Duration::from_secs(86_400),

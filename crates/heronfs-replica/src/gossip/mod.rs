@@ -16,7 +16,7 @@ pub(crate) use publisher::Publisher;
 pub(crate) use subscriber::{LinkIndex, Subscriber};
 
 use crate::key_set::KeySet;
-use crate::plan::rank::mix_hash;
+use heronfs_proto::mix_hash;
 
 /// A guest's records count for this long after its last registration.
 const GUEST_LEASE: Duration = Duration::from_secs(10);

@@ -12,6 +12,8 @@ use crate::segment::FillState;
 const FILLED_DELAY: Duration = Duration::from_secs(1);
 /// The primary repeats `Filled` at this interval until the guest complies.
 const NOTICE_INTERVAL: Duration = Duration::from_secs(3);
+/// A refill that a mass absence postpones is reconsidered this many times in each absence timeout.
+const REVIEWS_PER_TIMEOUT: u32 = 72;
 
 pub(crate) struct FillPlan {
     pub state: FillState,
@@ -51,6 +53,12 @@ pub(crate) fn plan_fill(context: &Context<'_>, schedule: &mut Schedule) -> FillP
             let remaining =
                 plan.state.get_remaining_absence(*unix_seconds, context.config.absence_timeout);
             schedule.deadline.wait_until(*now, *now + remaining.unwrap_or_default());
+            if remaining == Some(Duration::ZERO)
+                && context.absences.postpones_refill(*unix_seconds, since)
+            {
+                let interval = context.config.absence_timeout / REVIEWS_PER_TIMEOUT;
+                schedule.deadline.schedule(*now + interval.max(NOTICE_INTERVAL));
+            }
             let mut members = census.list_holders().filter(|holder| !holder.state.flags.is_guest);
             plan.state.is_filling = members.all(|holder| holder.state.flags.is_overdue)
                 || segment.activity().move_deadline.is_some_and(|deadline| *now < deadline);

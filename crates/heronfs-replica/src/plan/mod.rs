@@ -4,6 +4,7 @@ pub(crate) mod drop;
 pub(crate) mod fill;
 pub(crate) mod pull;
 pub(crate) mod rank;
+pub(crate) mod tier;
 
 use heronfs_proto::replica::{DropPlan, SegmentFlags, SegmentState};
 use heronfs_proto::ring::PeerInfo;
@@ -11,6 +12,7 @@ use heronfs_proto::{BootTime, ChunkBitmap, PeerId};
 use heronfs_ring::{Swarm, View};
 
 use crate::ReplicaConfig;
+use crate::absences::Absences;
 use crate::backoff::Deadline;
 use crate::counts::CopyCounts;
 use crate::gossip::Subscriber;
@@ -114,6 +116,7 @@ pub(crate) struct Context<'a> {
     /// The segments that start within that time.
     pub burst_size: u32,
     pub config: &'a ReplicaConfig,
+    pub absences: &'a Absences,
     pub view: &'a View,
     pub swarm: Swarm<'a>,
     pub subscriber: &'a Subscriber,

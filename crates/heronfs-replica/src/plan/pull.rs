@@ -302,8 +302,10 @@ impl<'a> Planner<'a> {
                 subscriber.find_link(peer_id).is_some_and(|link| link.is_stalled(*now));
             let is_able =
                 can_pull(self.context.config, peer) && !is_stalled && !view.is_suspected(peer_id);
-            if is_able && deficit & !(state.held | state.pulling) != 0 {
-                let is_repair = deficit & self.repairs != 0;
+            let is_repair = deficit & self.repairs != 0;
+            // A member with the guest flag is giving up the rest of its copy.
+            let is_willing = is_repair || !state.flags.is_guest;
+            if is_able && is_willing && deficit & !(state.held | state.pulling) != 0 {
                 // A fill gets 1% of a busy downlink, which costs more than a further partial holder.
                 let is_holder =
                     state.held | state.pulling != 0 && (is_repair || !peer.downlink_busy);

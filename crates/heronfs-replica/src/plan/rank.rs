@@ -1,12 +1,14 @@
 //! The order in which peers receive and keep the copies of a segment.
 
 use heronfs_proto::ring::PeerInfo;
-use heronfs_proto::{AvailabilityTier, CHUNKS_PER_SEGMENT, ChunkSize, Contact, PeerId, RingKey};
+use heronfs_proto::{
+    AvailabilityTier, CHUNKS_PER_SEGMENT, ChunkSize, Contact, PeerId, RingKey, mix_hash,
+};
 use heronfs_ring::SWARM_PEERS_PER_SIDE;
 
 /// The availability tier ranks peers until this many copies are on the best one in the swarm, so that
 /// the loss of one needs no repair. The other copies go anywhere, which spreads the load of readers.
-pub const BEST_TIER_COPY_COUNT: usize = 4;
+const BEST_TIER_COPY_COUNT: usize = 4;
 /// A peer's tier earns it a segment only while it uses less than element `i` of its capacity, where `i`
 /// copies are already on that or better tiers. So later files still get their first copies there.
 const TIER_SPACE_PERCENTS: [u64; BEST_TIER_COPY_COUNT] = [PULL_LIMIT_PERCENT, 78, 68, 55];
@@ -19,14 +21,6 @@ const OFFER_LIMIT_PERCENT: u64 = 90;
 /// A receiver's weight is its capacity times this power of the free share of that capacity. A higher
 /// power evens out the use of the disks, and a lower one spreads the copies of a peer more widely.
 const FREE_SHARE_EXPONENT: i32 = 8;
-
-/// The finalizer of SplitMix64.
-pub(crate) fn mix_hash(value: u64) -> u64 {
-    let value = value.wrapping_add(0x9e37_79b9_7f4a_7c15);
-    let value = (value ^ value >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    let value = (value ^ value >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
-    value ^ value >> 31
-}
 
 /// Returns the rendezvous hash, on which all views agree. Lower is better.
 pub(crate) fn compute_rendezvous_hash(key: RingKey, peer_id: PeerId) -> u64 {
@@ -175,6 +169,11 @@ impl<'a> Ranking<'a> {
         self.push(peer, penalty, score);
     }
 
+    /// Adds a peer that counts as a placement member with room for the segment.
+    pub(crate) fn add_ideal_receiver(&mut self, peer: &'a PeerInfo) {
+        self.push(peer, compute_penalty([false, false, true, false, false]), u64::MAX);
+    }
+
     /// Adds a holder that may keep its copy. Only facts that change rarely affect its rank, so
     /// that the holders agree on which one drops.
     pub fn add_keeper(&mut self, peer: &'a PeerInfo, penalty: u8) {
@@ -186,9 +185,13 @@ impl<'a> Ranking<'a> {
         self.candidates.push(Candidate { peer, penalty, host_copy_count, zone_copy_count, score });
     }
 
-    /// Returns whether the availability tier still ranks the candidates.
-    pub(crate) fn needs_best_tier(&self) -> bool {
-        self.tier_copy_counts[self.tier_range.0.get_index()] < BEST_TIER_COPY_COUNT
+    /// Returns the best candidate, without counting it as a holder.
+    pub(crate) fn peek_best(&self) -> Option<&'a PeerInfo> {
+        self.find_best_position().map(|position| self.candidates[position].peer)
+    }
+
+    fn find_best_position(&self) -> Option<usize> {
+        (0..self.candidates.len()).min_by_key(|&it| self.get_sort_key(&self.candidates[it]))
     }
 
     /// Returns the tier by which `peer` ranks for the next copy.
@@ -198,7 +201,8 @@ impl<'a> Ranking<'a> {
         let has_space = self.purpose == RankPurpose::Keep
             || peer.used_bytes
                 < compute_share(peer.capacity_bytes, TIER_SPACE_PERCENTS[copy_count]);
-        if self.needs_best_tier() && has_space { tier } else { self.tier_range.1 }
+        let is_needed = self.tier_copy_counts[self.tier_range.0.get_index()] < BEST_TIER_COPY_COUNT;
+        if is_needed && has_space { tier } else { self.tier_range.1 }
     }
 
     fn get_sort_key(&self, candidate: &Candidate<'_>) -> impl Ord + use<> {
@@ -236,8 +240,7 @@ impl<'a> Iterator for Ranking<'a> {
     type Item = &'a PeerInfo;
 
     fn next(&mut self) -> Option<Self::Item> {
-        let positions = 0..self.candidates.len();
-        let position = positions.min_by_key(|&it| self.get_sort_key(&self.candidates[it]))?;
+        let position = self.find_best_position()?;
         let peer = self.candidates.swap_remove(position).peer;
         self.count_copy(peer);
         Some(peer)

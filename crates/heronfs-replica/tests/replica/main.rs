@@ -14,3 +14,4 @@ mod reclaim;
 mod repair;
 mod returns;
 mod slow_links;
+mod tiers;

@@ -279,7 +279,7 @@ fn store_neighbors(simulation: &mut Simulation, peers: &[PeerInfo]) {
     }
 }
 
-fn build_settings(
+pub fn build_settings(
     options: &CampusOptions,
     stored_bytes: u64,
     index: usize,

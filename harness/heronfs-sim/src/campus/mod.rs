@@ -14,6 +14,7 @@ mod probes;
 mod readers;
 mod risk;
 mod volumes;
+mod weeks;
 
 use std::fs::File;
 use std::io::Write;
@@ -31,6 +32,7 @@ fn run_scenario(options: &Options, seed: u64) -> Report {
     match &options.scenario {
         Scenario::Night(night) => night::run_night(&options.campus, night, seed),
         Scenario::Outage(outage) => outage::run_outage(&options.campus, outage, seed),
+        Scenario::Weeks(weeks) => weeks::run_weeks(&options.campus, weeks, seed),
         Scenario::Day(day) => day::run_day(&options.campus, day, seed),
         Scenario::Deletion { minutes } => {
             index_load::run_deletion(&options.campus, Duration::from_mins(*minutes), seed)

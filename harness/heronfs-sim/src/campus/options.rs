@@ -8,6 +8,8 @@ use clap::{Args, Parser, Subcommand, ValueEnum};
 
 use crate::HostId;
 
+const DEFAULT_BUILDING_COUNT: usize = 40;
+
 /// Simulates a campus with full-size data. Exits with 1 if a run misses a target.
 #[derive(Debug, Parser)]
 pub struct Options {
@@ -51,7 +53,7 @@ pub struct CampusOptions {
     #[arg(long, default_value_t = 26_667, value_parser = clap::value_parser!(u64).range(1..))]
     pub chunk_read_micros: u64,
     /// The number of buildings, each a zone with a 10 Gbit/s uplink; 0 for a flat network.
-    /// The default is 40 for `outage`, and 0 otherwise.
+    /// The default is 40 for `outage` and `weeks`, and 0 otherwise.
     #[arg(long)]
     pub buildings: Option<usize>,
     /// Sizes the disks 4:2:1 and half full in all, instead of equal and a quarter full.
@@ -69,6 +71,11 @@ pub struct CampusOptions {
 }
 
 impl CampusOptions {
+    /// Returns the options of a campus with habits.
+    pub fn with_default_buildings(&self) -> Self {
+        Self { buildings: self.buildings.or(Some(DEFAULT_BUILDING_COUNT)), ..self.clone() }
+    }
+
     /// Returns the building of a peer, or `None` in a flat network.
     pub fn get_building(&self, host_id: HostId) -> Option<usize> {
         host_id.0.checked_rem(self.buildings?)
@@ -88,6 +95,8 @@ pub enum Scenario {
     Night(NightOptions),
     /// Peers with power habits lose power together.
     Outage(OutageOptions),
+    /// Twelve weeks of changing habits, in a model without messages. Reports the moves between tiers.
+    Weeks(WeeksOptions),
     /// Laptops come and go every few minutes.
     Day(DayOptions),
     /// Every file is deleted at once. Reports the load of the indexes.
@@ -162,12 +171,27 @@ pub struct OutageOptions {
     /// How long the campus runs with its uptime histories before the outage.
     #[arg(long, default_value_t = 30)]
     pub idle_seconds: u64,
+    /// Lets the outage last for 4/3 of this absence timeout, as a long weekend does.
+    #[arg(long)]
+    pub absence_timeout_seconds: Option<u64>,
     /// The longest wait for the counts to settle, after the outage and after the return.
     #[arg(long, default_value_t = 1800)]
     pub max_settle_seconds: u64,
     /// Starts the absent peers within 10 minutes afterwards, as on a Monday morning.
     #[arg(long)]
     pub with_return: bool,
+}
+
+#[derive(Debug, Args)]
+pub struct WeeksOptions {
+    #[command(flatten)]
+    pub habits: HabitOptions,
+    /// Every peer is off on a random fifth of the nights.
+    #[arg(long)]
+    pub without_habits: bool,
+    /// The peers have no history at the start.
+    #[arg(long)]
+    pub new_peers: bool,
 }
 
 #[derive(Debug, Args)]

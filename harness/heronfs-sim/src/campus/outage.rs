@@ -14,7 +14,6 @@ use super::risk::{estimate_lost_majorities, estimate_unavailable_files, estimate
 use super::volumes::Volumes;
 use crate::{HostId, SimulationConfig};
 
-const DEFAULT_BUILDING_COUNT: usize = 40;
 const FAILED_BUILDING_COUNT: usize = 4;
 /// After a power cut, the peers that start by themselves do so within this time.
 const AUTOMATIC_START_WINDOW: Duration = Duration::from_secs(300);
@@ -63,7 +62,7 @@ impl Outage {
     }
 
     /// Returns the probability that a peer is off at the end of the outage.
-    fn get_off_probability(self, class: PeerClass, building: Option<usize>) -> f64 {
+    pub(super) fn get_off_probability(self, class: PeerClass, building: Option<usize>) -> f64 {
         let is_in_failed_building =
             class != PeerClass::Seed && building.is_some_and(|it| it < FAILED_BUILDING_COUNT);
         match self {
@@ -79,9 +78,10 @@ impl Outage {
 }
 
 pub fn run_outage(options: &CampusOptions, outage: &OutageOptions, seed: u64) -> Report {
-    let buildings = options.buildings.or(Some(DEFAULT_BUILDING_COUNT));
-    let options = &CampusOptions { buildings, ..options.clone() };
-    let (config, mut random) = (SimulationConfig::new(seed), ChaCha8Rng::seed_from_u64(!seed));
+    let options = &options.with_default_buildings();
+    let (mut config, mut random) = (SimulationConfig::new(seed), ChaCha8Rng::seed_from_u64(!seed));
+    let absence_timeout = outage.absence_timeout_seconds.map(Duration::from_secs);
+    config.absence_timeout = absence_timeout;
     let habits = draw_habits(options, outage, config.seed_peer_count, &mut random);
     let population = Population::new(&outage.habits, habits, &mut ChaCha8Rng::seed_from_u64(seed));
     let habits = &population.habits;
@@ -120,6 +120,7 @@ pub fn run_outage(options: &CampusOptions, outage: &OutageOptions, seed: u64) ->
     report.add_figure("expected_unavailable_files", expected_file_count);
 
     let end_time = campus.simulation.now();
+    campus.advance_to(end_time + absence_timeout.unwrap_or_default() * 4 / 3);
     let settle_timeout = Duration::from_secs(outage.max_settle_seconds);
     wait_until_settled(&mut campus, settle_timeout, |it| it.last_shortage_time);
     let (volume_count, final_volume_count) = volumes.finish(&mut campus);

@@ -83,6 +83,7 @@ impl Simulation {
         let unix_seconds = host.get_wall_time(self.now).0 as u64 / 1_000_000_000;
         let mut replica =
             ReplicaConfig::new(self.config.parameters, unix_seconds, self.random.random());
+        replica.absence_timeout = self.config.absence_timeout.unwrap_or(replica.absence_timeout);
         (self.config.configure_replica)(&mut replica);
         let config = CoreConfig {
             ring,

@@ -1,0 +1,59 @@
+//! Which copy of a segment should move to a better availability tier.
+
+use std::cmp::Reverse;
+
+use heronfs_proto::RingKey;
+use heronfs_proto::ring::PeerInfo;
+use heronfs_ring::PLACEMENT_PEERS_PER_SIDE;
+
+use super::rank::{PeerClass, RankPurpose, Ranking, compute_rendezvous_hash, get_free_bytes};
+
+/// A copy that should move.
+#[derive(Clone, Copy, Debug)]
+pub struct TierMove<'a> {
+    /// The holder that gives it up.
+    pub mover: &'a PeerInfo,
+    /// The peer that the rank then selects for the refill.
+    pub receiver: &'a PeerInfo,
+}
+
+/// Returns the next move of the segment at `key`, which has `segment_bytes` on each of `holders`.
+/// `members` are its swarm, nearest first and alternating between the sides.
+///
+/// The receiver has a better tier than the mover, and is no worse a choice by host and zone. So each
+/// move lowers the sum of the holders' tiers, and moves end.
+pub fn select_tier_move<'a>(
+    key: RingKey,
+    segment_bytes: u64,
+    members: &[&'a PeerInfo],
+    holders: &[&'a PeerInfo],
+) -> Option<TierMove<'a>> {
+    // A peer of 0.2.0 ranks by other rules, and could claim the refill.
+    if members.iter().any(|peer| peer.availability_tier.is_none()) {
+        return None;
+    }
+    let receivers = members.iter().copied().take(2 * PLACEMENT_PEERS_PER_SIDE).filter(|peer| {
+        PeerClass::from(*peer) == PeerClass::HasRoom
+            && get_free_bytes(peer) >= segment_bytes
+            && holders.iter().all(|holder| holder.peer_id() != peer.peer_id())
+    });
+    let best_tier = receivers.clone().map(PeerInfo::get_availability_tier).min()?;
+    let mut movers = holders.to_vec();
+    movers.retain(|holder| best_tier.is_worth_move_from(holder.get_availability_tier()));
+    movers.sort_by_key(|holder| {
+        Reverse((holder.get_availability_tier(), compute_rendezvous_hash(key, holder.peer_id())))
+    });
+    movers.into_iter().find_map(|mover| {
+        let mut ranking = Ranking::new(key, RankPurpose::Pull, members.iter().copied());
+        ranking.add_ideal_receiver(mover);
+        for peer in receivers.clone() {
+            ranking.add_receiver(peer, segment_bytes, true, false, 1.0);
+        }
+        let others = holders.iter().filter(|holder| holder.peer_id() != mover.peer_id());
+        others.for_each(|holder| ranking.count_copy(holder));
+        let receiver = ranking.peek_best()?;
+        let tier = ranking.get_effective_tier(receiver);
+        tier.is_worth_move_from(mover.get_availability_tier())
+            .then_some(TierMove { mover, receiver })
+    })
+}

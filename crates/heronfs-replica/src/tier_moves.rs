@@ -1,0 +1,161 @@
+//! Slow background moves to better availability tiers.
+//!
+//! The local peer scans its segments, and *offers* one at a time by setting its guest flag. The copy
+//! then moves as that of a guest does.
+
+use std::time::Duration;
+
+use heronfs_proto::replica::SegmentFlags;
+use heronfs_proto::{BootTime, ChunkBitmap, MAX_COPIES, SegmentId};
+use heronfs_ring::{SWARM_PEERS_PER_SIDE, View};
+
+use crate::ReplicaControl;
+use crate::backoff::Deadline;
+use crate::plan::rank::PeerClass;
+use crate::plan::tier::select_tier_move;
+use crate::segment::Segment;
+use crate::table::SegmentIndex;
+
+/// The pause between two scans of all segments.
+const SCAN_INTERVAL: Duration = Duration::from_secs(30);
+/// A scan reads this many segments at a time, and a move is checked, at this interval.
+const SCAN_BATCH_COUNT: usize = 256;
+const STEP_INTERVAL: Duration = Duration::from_millis(500);
+/// The mean rate at which one peer gives up copies: 180 GB a day.
+const MOVE_BYTES_PER_SECOND: f64 = (2 << 20) as f64;
+/// An offer is withdrawn if no chunk has been dropped after this long.
+const OFFER_TIMEOUT: Duration = Duration::from_secs(30);
+/// The next move waits for the refill of this one, for at most this long.
+const MOVE_TIMEOUT: Duration = Duration::from_secs(3600);
+
+#[derive(Debug)]
+pub(crate) struct TierMoves {
+    pub deadline: Deadline,
+    /// The next segment of the scan.
+    cursor: SegmentIndex,
+    offer: Option<Offer>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Offer {
+    segment_id: SegmentId,
+    chunks: ChunkBitmap,
+    start_time: BootTime,
+}
+
+impl TierMoves {
+    pub fn new(now: BootTime) -> Self {
+        Self { deadline: Deadline(Some(now + SCAN_INTERVAL)), cursor: 0, offer: None }
+    }
+
+    pub fn is_offered(&self, segment_id: SegmentId) -> bool {
+        self.offer.is_some_and(|offer| offer.segment_id == segment_id)
+    }
+}
+
+impl ReplicaControl {
+    /// Does the next step of the current move, or of the scan.
+    pub(crate) fn continue_tier_moves(&mut self, now: BootTime, view: &View) {
+        let next_time = match self.tier_moves.offer {
+            Some(offer) => self.check_offer(now, view, offer),
+            None => self.continue_scan(now, view),
+        };
+        self.tier_moves.deadline.schedule(next_time.max(now + STEP_INTERVAL));
+    }
+
+    /// Ends `offer` if its move is complete or has timed out. Returns the time of the next step.
+    fn check_offer(&mut self, now: BootTime, view: &View, offer: Offer) -> BootTime {
+        if let Some(index) = self.table.find(offer.segment_id) {
+            let segment = &self.table[index];
+            let has_started = offer.chunks & !segment.get_stored_chunks() != 0;
+            let census = self.take_census(now, view, segment);
+            let is_complete = segment.get_stored_chunks() == 0
+                && census.select_below(self.config.parameters.target_copies) == 0;
+            if has_started {
+                self.table[index].moved_from_tier = view.local().availability_tier;
+            }
+            let timeout = if has_started { MOVE_TIMEOUT } else { OFFER_TIMEOUT };
+            if !is_complete && now - offer.start_time < timeout {
+                return now;
+            }
+            self.table.mark_dirty(index);
+        }
+        self.tier_moves.offer = None;
+        let bytes = self.estimate_bytes(offer.chunks) as f64;
+        offer.start_time + Duration::from_secs_f64(bytes / MOVE_BYTES_PER_SECOND)
+    }
+
+    /// Offers the next segment that should move. Returns the time of the next step.
+    fn continue_scan(&mut self, now: BootTime, view: &View) -> BootTime {
+        let (local, tier) = (&**view.local(), view.local().get_availability_tier());
+        if local.link_busy
+            || !view.is_view_stable()
+            || !view.list_neighbors().any(|it| it.get_availability_tier().is_worth_move_from(tier))
+            || self.absences.is_mass_absence
+        {
+            return now + SCAN_INTERVAL;
+        }
+        let start_index = self.tier_moves.cursor;
+        for index in start_index..self.table.get_end_index().min(start_index + SCAN_BATCH_COUNT) {
+            self.tier_moves.cursor = index + 1;
+            if let Some(segment) = self.table.get_segment(index)
+                && self.is_next_mover(now, view, segment)
+            {
+                let offer = Offer { segment_id: segment.id, chunks: segment.held, start_time: now };
+                self.tier_moves.offer = Some(offer);
+                self.table.mark_dirty(index);
+                return now;
+            }
+        }
+        if self.tier_moves.cursor < self.table.get_end_index() {
+            return now;
+        }
+        self.tier_moves.cursor = 0;
+        now + SCAN_INTERVAL
+    }
+
+    /// Returns whether the local copy of `segment` should move now.
+    fn is_next_mover(&self, now: BootTime, view: &View, segment: &Segment) -> bool {
+        let (local, key) = (view.local(), segment.key);
+        if segment.held == 0
+            || segment.has_activity()
+            || segment.is_dead
+            || segment.moved_from_tier == local.availability_tier
+            || now < self.move_delay.get_move_time(key)
+        {
+            return false;
+        }
+        let Some(swarm) = view.get_swarm(key) else { return false };
+        let census = self.take_census(now, view, segment);
+        let is_settled = census.select_below(self.config.parameters.target_copies) == 0
+            && census.counts.select_at_least(MAX_COPIES + 1) == 0
+            && census.replicas.iter().all(|replica| {
+                (replica.state.pulling, replica.state.flags) == (0, SegmentFlags::default())
+                    && PeerClass::from(replica.peer) < PeerClass::AboveOfferLimit
+                    && !view.is_suspected(replica.peer.peer_id())
+            });
+        if !is_settled || !self.subscriber.has_all_records(key, swarm) {
+            return false;
+        }
+        let members = Vec::from_iter(swarm.list_members().map(|peer| &**peer));
+        let holders = Vec::from_iter(census.list_holders().map(|holder| holder.peer));
+        let tier_move =
+            select_tier_move(key, self.estimate_bytes(census.known), &members, &holders);
+        let Some(receiver) =
+            tier_move.filter(|it| it.mover.peer_id() == local.peer_id()).map(|it| it.receiver)
+        else {
+            return false;
+        };
+        // A receiver that is a member only while others are absent would pass the copy on each morning.
+        let distance = receiver.get_positions().measure_distance(key);
+        let position = members.iter().take_while(|it| it.peer_id() != receiver.peer_id()).count();
+        position / 2 + self.absences.count_absent_within(key, distance) < SWARM_PEERS_PER_SIDE
+            && !receiver.link_busy
+            && !view.is_suspected(receiver.peer_id())
+    }
+
+    /// Returns an upper bound on the size of `chunks`.
+    fn estimate_bytes(&self, chunks: ChunkBitmap) -> u64 {
+        u64::from(chunks.count_ones()) * self.config.parameters.chunk_size.bytes()
+    }
+}
