@@ -3,6 +3,7 @@
 import argparse
 import json
 import os
+import shlex
 import signal
 import socket
 import subprocess
@@ -19,6 +20,7 @@ from harness.disks import limit_disks
 from harness.faults import FaultInjector
 from harness.host import Host
 from harness.roofline import measure_rate, measure_roofline, send_until_closed
+from harness.settle import MAX_COPIES
 from harness.workload import MIB, ClusterSpec, ReaderSpec, SizeClass, Workload, WriterSpec
 
 SMALL_FILE_COUNT = 10_000
@@ -27,6 +29,8 @@ SEGMENT_MIB = 256
 TIMEOUT_S = 900
 # About the duration of one read of the night workload.
 READ_DURATION_S = 3
+# As on the campus, which has 300 jobs and 4,000 peers.
+PEERS_PER_READER = 13
 
 
 class Trial:
@@ -40,8 +44,9 @@ class Trial:
         self.injector = FaultInjector(self.cluster, adapter)
         self.size_mib = size_mib
         self.roofline = measure_roofline(self.host, self.others[0])
-        disk_rate = self.cluster.workload.cluster.disk_mib_s * MIB
-        self.put_roofline = min(self.roofline, disk_rate or self.roofline)
+        spec = self.cluster.workload.cluster
+        holder_rate = min(self.roofline, spec.disk_mib_s * MIB or self.roofline)
+        self.put_roofline = spec.client_link_factor * holder_rate
         adapter.start_cluster()
 
     def time_command(self, argv: list[str]) -> float:
@@ -56,25 +61,78 @@ class Trial:
                 file.write(os.urandom(MIB))
         return source
 
-    def put_file(self, source: Path) -> dict[str, float]:
-        duration_s = self.time_command(self.adapter.build_put_argv(self.host, "large", source))
+    def put_file(self, source: Path, is_pipe: bool = False) -> dict[str, float]:
+        argv = self.adapter.build_put_argv(self.host, "large", Path("/dev/stdin") if is_pipe else source)
+        if is_pipe:
+            argv = ["sh", "-c", f"cat {shlex.quote(str(source))} | {shlex.join(argv)}"]
+        duration_s = self.time_command(argv)
         return {
             "duration_s": duration_s,
             "slowdown": duration_s * self.put_roofline / source.stat().st_size,
             **self.summarize_copies(),
         }
 
+    def verify_file(self, source: Path) -> None:
+        cat = shlex.join(self.adapter.build_cat_argv(self.host, "large", None))
+        self.time_command(["sh", "-c", f"{cat} | cmp - {shlex.quote(str(source))}"])
+
     def summarize_copies(self) -> dict[str, float]:
         counts = (self.adapter.count_copies(self.injector.get_live_peers()) or {"": 0}).values()
-        return {"min_copies": min(counts), "mean_copies": sum(counts) / len(counts)}
+        return {
+            "min_copies": min(counts),
+            "mean_copies": sum(counts) / len(counts),
+            "surplus_copies": sum(max(0, count - MAX_COPIES) for count in counts),
+        }
 
     def list_holders(self) -> list[Host]:
         """Return the hosts, other than the client's, that store a heronfs chunk."""
         return [host for host in self.others if any(host.data_directory.glob("chunks/*.*.*"))]
 
 
-def put_large_file(trial: Trial) -> dict[str, float]:
-    return trial.put_file(trial.create_file(trial.size_mib))
+def put_large_file(trial: Trial, is_pipe: bool) -> dict[str, float]:
+    source = trial.create_file(trial.size_mib)
+    result = trial.put_file(source, is_pipe)
+    trial.verify_file(source)
+    return result
+
+
+def put_beside_readers(trial: Trial) -> dict[str, float]:
+    """Read small files in a loop on ordinary hosts, first alone and then during a large write."""
+    small = trial.create_file(READ_DURATION_S * int(trial.roofline) // MIB)
+    read_bytes = small.stat().st_size
+    hosts = trial.others[-len(trial.others) // PEERS_PER_READER :]
+    for host in hosts:
+        trial.time_command(trial.adapter.build_put_argv(trial.host, f"small{host.index}", small))
+    source, is_written = trial.create_file(trial.size_mib), threading.Event()
+
+    def measure_read(host: Host) -> float:
+        argv = trial.adapter.build_cat_argv(host, f"small{host.index}", None)
+        start = time.monotonic()
+        result = host.stream_command(argv, TIMEOUT_S, lambda _: None)
+        if not result.is_success:
+            raise RuntimeError(f"a read on host {host.index} failed: {result.error}")
+        return (time.monotonic() - start) * trial.roofline / read_bytes
+
+    def measure_reads(host: Host) -> list[float]:
+        slowdowns = [measure_read(host)]
+        while not is_written.is_set():
+            slowdowns.append(measure_read(host))
+        return slowdowns
+
+    with ThreadPoolExecutor(len(hosts)) as pool:
+        slowdowns_before = list(pool.map(measure_read, hosts))
+        readers = pool.map(measure_reads, hosts)
+        try:
+            result = trial.put_file(source)
+        finally:
+            is_written.set()
+        slowdowns = [slowdown for reader in readers for slowdown in reader]
+    return {
+        **result,
+        "max_read_slowdown_before": max(slowdowns_before),
+        "mean_read_slowdown": sum(slowdowns) / len(slowdowns),
+        "max_read_slowdown": max(slowdowns),
+    }
 
 
 def put_concurrently(trial: Trial) -> dict[str, float]:
@@ -107,6 +165,7 @@ def put_with_fault(trial: Trial, inject: Callable[[list[Host], int], None]) -> d
         injection = pool.submit(inject_fault)
         result = trial.put_file(source)
         injection.result()
+    trial.verify_file(source)
     return result
 
 
@@ -176,7 +235,9 @@ def repair_segment(trial: Trial, has_load: bool) -> dict[str, float]:
 
 
 SCENARIOS: dict[str, Callable[[Trial], dict[str, float]]] = {
-    "put": put_large_file,
+    "put": lambda trial: put_large_file(trial, is_pipe=False),
+    "put-pipe": lambda trial: put_large_file(trial, is_pipe=True),
+    "put-beside-readers": put_beside_readers,
     "put-concurrent": put_concurrently,
     "put-power-off": lambda trial: put_with_fault(trial, trial.injector.power_off),
     "put-slow": lambda trial: put_with_fault(trial, trial.injector.throttle_links),
@@ -193,6 +254,9 @@ def main() -> int:
     parser.add_argument("--binary", type=Path, help="executable of the system")
     parser.add_argument("--link-mbit", type=float, default=200)
     parser.add_argument("--disk-rate", type=int, default=0, help="IOPS and MiB/s of each disk")
+    parser.add_argument("--disk-iops", type=int, default=0, help="if it is not --disk-rate")
+    parser.add_argument("--client-link-factor", type=float, default=1)
+    parser.add_argument("--chunk-size", default="", help="such as 1MiB")
     parser.add_argument("--size-mib", type=int, default=512)
     parser.add_argument("--peer-count", type=int, default=16)
     parser.add_argument("--writer-count", type=int, default=4, help="for put-concurrent")
@@ -207,7 +271,9 @@ def main() -> int:
     spec = ClusterSpec(
         arguments.peer_count,
         arguments.link_mbit,
-        disk_iops=arguments.disk_rate,
+        client_link_factor=arguments.client_link_factor,
+        chunk_size=arguments.chunk_size,
+        disk_iops=arguments.disk_iops or arguments.disk_rate,
         disk_mib_s=arguments.disk_rate,
     )
     dataset = (SizeClass(1, arguments.size_mib, arguments.size_mib),)
