@@ -66,7 +66,7 @@ pub(crate) async fn copy_content(
     extensions: &Extensions,
 ) -> S3Result<StoredContent> {
     let request = VerifiedRequest::from_extensions(extensions)?;
-    let mut upload = client.start_upload(volume, range.end - range.start);
+    let mut upload = client.start_upload_with_length(volume, range.end - range.start);
     let mut hasher = ContentHasher::from_headers(&HeaderMap::new())?;
     let mut reader = file.read_range(range);
     while let Some(data) = reader.next().await.map_err(convert_error)? {

@@ -67,16 +67,17 @@ pub(crate) async fn store_body<Input: Sync>(
         .ok_or_else(|| s3_error!(MissingContentLength, "the header {length_header} is required"))?;
 
     let mut hasher = ContentHasher::from_headers(headers)?;
-    let mut upload = client.start_upload(volume, expected_length);
+    let mut upload = client.start_upload_with_length(volume, expected_length);
     let mut body = body.unwrap_or_else(|| Body::empty().into());
     let mut length = 0;
-    while length <= expected_length
-        && let Some(data) = body.try_next().await.map_err(convert_body_error)?
-    {
+    while let Some(data) = body.try_next().await.map_err(convert_body_error)? {
         if let Some(undecoded_bytes) = request.extensions.get::<UndecodedBytes>() {
             undecoded_bytes.reset_count();
         }
         length += data.len() as u64;
+        if length > expected_length {
+            break;
+        }
         hasher.update(data.clone()).await?;
         upload.write(&data).await.map_err(convert_error)?;
     }

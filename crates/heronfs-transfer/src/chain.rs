@@ -10,7 +10,10 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::head_rotation::HeadRotation;
+use crate::holder_loads::{Claim, HolderLoads};
 use crate::stall_timeout::STALL_TIMEOUT;
+use crate::uploader::TRANSMIT_WINDOW_BYTES;
+use crate::window::Window;
 
 /// A holder that refused a chunk is not chosen for this long, unless there is no other candidate.
 const FAILURE_PENALTY: Duration = Duration::from_secs(5);
@@ -23,12 +26,16 @@ const MAX_SEGMENT_REPLACEMENTS: usize = 32;
 const DOWNLOAD_REUSE_DELAY: Duration = Duration::from_secs(3);
 /// The holders of one attempt at a chunk that may be replaced.
 pub(crate) const MAX_REPLACEMENTS: usize = 16;
+/// A new chain moves only to a spare with at most this many other chains. Beyond that the swarm is
+/// saturated anyway, and the rank keeps the disks evenly filled.
+const MAX_SPARE_LOAD: usize = 1;
 
 /// The candidates for the holders of one segment. Clones share their replacements.
 #[derive(Clone, Debug)]
 pub struct Chain {
     state: Arc<Mutex<ChainState>>,
     pub(crate) head_rotation: Arc<HeadRotation>,
+    pub(crate) transmit_window: Arc<Window>,
     pub(crate) holder_replaced: Arc<Notify>,
     target_copies: usize,
     zones: Arc<BTreeMap<PeerId, String>>,
@@ -38,6 +45,7 @@ pub struct Chain {
 struct ChainState {
     candidates: Vec<Contact>,
     replacements: Vec<Replacement>,
+    claim: Option<Claim>,
 }
 
 #[derive(Debug)]
@@ -57,6 +65,7 @@ impl Chain {
         Self {
             state,
             head_rotation: Arc::default(),
+            transmit_window: Window::new(TRANSMIT_WINDOW_BYTES),
             holder_replaced: Arc::default(),
             target_copies,
             zones: Arc::default(),
@@ -170,6 +179,42 @@ impl Penalties {
         peer_ids.filter(|id| !used_ids.contains(id) && !self.is_penalized(now, *id)).count()
     }
 
+    /// Records the holders of `chain` in `loads`. Before its first chunk, it exchanges each holder that
+    /// other chains use for a spare with fewer, if that keeps the spread over zones and hosts.
+    pub(crate) fn claim_holders(
+        &self,
+        now: BootTime,
+        chain: &Chain,
+        loads: &mut HolderLoads,
+        mut is_local: impl FnMut(&Contact) -> bool,
+    ) {
+        let mut state = chain.state.lock();
+        let (is_new, candidates) = (state.claim.is_none(), &mut state.candidates);
+        let holder_count = chain.target_copies.min(candidates.len());
+        for holder_index in (0..holder_count).rev().filter(|_| is_new) {
+            let holder = candidates[holder_index];
+            let others = candidates[..holder_count].iter().filter(|it| **it != holder);
+            let count_copies = |peer: &Contact| {
+                let same_host = others.clone().filter(|it| it.address.ip() == peer.address.ip());
+                (same_host.count(), chain.count_zone_copies(peer, others.clone()))
+            };
+            let max_load = loads.get_load(holder.peer_id).min(MAX_SPARE_LOAD + 1);
+            let is_usable = |spare: &Contact| {
+                loads.get_load(spare.peer_id) < max_load
+                    && count_copies(spare) <= count_copies(&holder)
+                    && !self.is_penalized(now, spare.peer_id)
+            };
+            let spares = (holder_count..candidates.len())
+                .filter(|&index| is_usable(&candidates[index]) && !is_local(&candidates[index]));
+            if let Some(index) = spares.min_by_key(|&it| loads.get_load(candidates[it].peer_id)) {
+                candidates.swap(holder_index, index);
+            }
+        }
+        drop(state);
+        let holders = self.select_holders(now, chain, 0, &[], is_local);
+        chain.state.lock().claim = Some(loads.claim_holders(&holders));
+    }
+
     /// Moves the best spare to the position of the holder `peer_id`, which becomes the last spare.
     /// Does nothing at the bound for `contention`, or without a usable spare that keeps the spread
     /// over zones. Only a download also takes the spares that were replaced before: it matters more than a collision of uploads.
@@ -179,9 +224,10 @@ impl Penalties {
         chain: &Chain,
         peer_id: PeerId,
         contention: Contention,
+        loads: &HolderLoads,
         mut is_local: impl FnMut(&Contact) -> bool,
     ) {
-        let ChainState { candidates, replacements } = &mut *chain.state.lock();
+        let ChainState { candidates, replacements, .. } = &mut *chain.state.lock();
         let is_excluded = |id| {
             replacements.iter().filter(|it| it.bypass.peer_id == id).any(|it| {
                 let is_recent = now - it.time < DOWNLOAD_REUSE_DELAY;
@@ -205,7 +251,7 @@ impl Penalties {
         // As in a placement, a second copy in a zone costs less than a contended link.
         let max_count = count_copies(&holder).max(usize::from(others.clone().count() > 1));
         let spares = usable.filter(|(_, it)| !is_excluded(it.peer_id) && !is_local(it));
-        let spare = spares.min_by_key(|(_, it)| count_copies(it));
+        let spare = spares.min_by_key(|(_, it)| (count_copies(it), loads.get_load(it.peer_id)));
         if let Some((spare_index, &spare)) = spare.filter(|(_, it)| count_copies(it) <= max_count) {
             tracing::debug!(%peer_id, spare_id = %spare.peer_id, ?contention, "replacing a contended holder");
             candidates[holder_index] = candidates.remove(spare_index);
@@ -299,7 +345,14 @@ pub(crate) mod tests {
             let penalties = Penalties::default();
             let chain = Chain::new((0..candidate_count).map(build_contact).collect(), 4);
             for id in [0, 0, 1, 2, 3, 4] {
-                penalties.replace_holder(BootTime::ZERO, &chain, PeerId(id), Download, |_| false);
+                penalties.replace_holder(
+                    BootTime::ZERO,
+                    &chain,
+                    PeerId(id),
+                    Download,
+                    &HolderLoads::default(),
+                    |_| false,
+                );
             }
             let holders = penalties.select_holders(BootTime::ZERO, &chain, 0, &[], |_| false);
             assert_eq!(holders, expected.map(build_contact));
@@ -311,7 +364,14 @@ pub(crate) mod tests {
         let (penalties, chain) =
             (Penalties::default(), Chain::new((0..100).map(build_contact).collect(), 4));
         for id in 0..50 {
-            penalties.replace_holder(BootTime::ZERO, &chain, PeerId(id), Download, |_| false);
+            penalties.replace_holder(
+                BootTime::ZERO,
+                &chain,
+                PeerId(id),
+                Download,
+                &HolderLoads::default(),
+                |_| false,
+            );
         }
         assert_eq!(chain.list_replacements().len(), MAX_SEGMENT_REPLACEMENTS);
     }
@@ -321,7 +381,14 @@ pub(crate) mod tests {
         let (penalties, chain) =
             (Penalties::default(), Chain::new((0..20).map(build_contact).collect(), 4));
         for (id, contention) in (3..20).map(|id| (id, Upload)).chain([(0, Download)]) {
-            penalties.replace_holder(BootTime::ZERO, &chain, PeerId(id), contention, |_| false);
+            penalties.replace_holder(
+                BootTime::ZERO,
+                &chain,
+                PeerId(id),
+                contention,
+                &HolderLoads::default(),
+                |_| false,
+            );
         }
         let holders = penalties.select_holders(BootTime::ZERO, &chain, 0, &[], |_| false);
         assert_eq!(holders, [3, 1, 2, 19].map(build_contact));
@@ -332,7 +399,14 @@ pub(crate) mod tests {
         let (penalties, chain) =
             (Penalties::default(), Chain::new((0..5).map(build_contact).collect(), 4));
         let replace_holder = |now, id, contention| {
-            penalties.replace_holder(now, &chain, PeerId(id), contention, |_| false);
+            penalties.replace_holder(
+                now,
+                &chain,
+                PeerId(id),
+                contention,
+                &HolderLoads::default(),
+                |_| false,
+            );
             let holders = penalties.select_holders(now, &chain, 0, &[], |_| false);
             Vec::from_iter(holders.iter().map(|contact| contact.peer_id.0))
         };
@@ -353,7 +427,14 @@ pub(crate) mod tests {
         let (mut penalties, chain) = (Penalties::default(), build_chain());
         // Peer 7 is the only spare in the zone of these.
         for id in [1, 3, 5] {
-            penalties.replace_holder(BootTime::ZERO, &chain, PeerId(id), Upload, |_| false);
+            penalties.replace_holder(
+                BootTime::ZERO,
+                &chain,
+                PeerId(id),
+                Upload,
+                &HolderLoads::default(),
+                |_| false,
+            );
         }
         let holders = penalties.select_holders(BootTime::ZERO, &chain, 0, &[], |_| false);
         assert_eq!(holders, [0, 7, 2, 3, 4, 5].map(build_contact));

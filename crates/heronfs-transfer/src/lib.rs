@@ -12,23 +12,26 @@ mod chain;
 mod digest;
 mod forward;
 mod head_rotation;
+mod holder_loads;
 mod hop;
 mod local_addresses;
 mod monitor;
 mod server;
 mod stall_timeout;
 mod uploader;
+mod window;
 
 pub use chain::Chain;
 pub use digest::BlockVerifier;
 pub use heronfs_memory::PooledBuffer;
 pub use server::{BlockTraffic, ChunkSink, UploadServer, read_block};
 pub use uploader::{OutgoingChunk, UploadError, Uploader};
+pub use window::{Window, WindowPermit};
 
 /// Keeps the buffers of a running upload, up to one window.
 pub type BufferPool = heronfs_memory::BufferPool<Vec<u8>, UPLOAD_WINDOW_BYTES>;
 
-/// The bytes of [`Uploader::upload_chunk`] calls that a writer should keep in flight.
+/// The smallest size of [`Uploader::get_window`].
 pub const UPLOAD_WINDOW_BYTES: usize = 64 << 20;
 /// The largest number of [`Uploader::upload_chunk`] calls that a writer should keep in flight.
 pub const MAX_CONCURRENT_CHUNKS: usize = 512;

@@ -1,7 +1,8 @@
 //! The writer's view of its chains, and the detection of slow holders. It is sans-IO.
 //!
 //! The yardstick is the *head duration*: the time from the start of a chunk until the first holder
-//! has received it, if the transmit window is full. That is three chunk times on the writer's link.
+//! has received it, if the transmit window is full. With one chain, that is three chunk times on the
+//! writer's link. Parallel chains share that link, so a holder is compared with the rate of its own chain.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,6 +11,7 @@ use heronfs_proto::transfer::{Bypass, Contention, CopyState, HolderEvent, Upload
 use heronfs_proto::{BootTime, Contact, MIN_COPIES, PeerId};
 
 use crate::chain::{Chain, MAX_REPLACEMENTS, Penalties};
+use crate::holder_loads::HolderLoads;
 use crate::uploader::{MIN_CHUNKS_IN_TRANSMIT_WINDOW, TRANSMIT_WINDOW_BYTES};
 
 /// A holder is never considered slow before a chunk has waited this long for it. It exceeds the
@@ -38,6 +40,8 @@ pub(crate) struct ChunkStart {
     pub length: u32,
     /// The bytes in the transmit window, this chunk included.
     pub queued_bytes: usize,
+    /// The part of `queued_bytes` that is on the same chain.
+    pub chain_bytes: usize,
     /// Whether the writer sends the chunk to each holder itself.
     pub is_direct: bool,
 }
@@ -171,6 +175,9 @@ pub(crate) struct ChainMonitor {
     last_bypassed_id: Option<PeerId>,
     /// The last time at which a head reported a part of a chunk.
     pub last_link_progress: BootTime,
+    /// The time that the writer's link needs for a transmit window that parallel chains have enlarged.
+    pub link_delay: Duration,
+    pub holder_loads: HolderLoads,
     /// The holders that received a whole chunk within [`MAX_LAG`].
     receipts: BTreeMap<PeerId, Receipts>,
     /// The decaying maximum of the head duration, and the length of the chunks that it describes.
@@ -178,6 +185,16 @@ pub(crate) struct ChainMonitor {
 }
 
 impl ChainMonitor {
+    /// Makes a new `chain` avoid the holders of the other chains, and records those that it uses.
+    pub(crate) fn claim_holders(
+        &mut self,
+        now: BootTime,
+        chain: &Chain,
+        is_local: impl FnMut(&Contact) -> bool,
+    ) {
+        self.penalties.claim_holders(now, chain, &mut self.holder_loads, is_local);
+    }
+
     /// Chooses the holders of a chunk that `earlier_holders` already store.
     pub(crate) fn begin_attempt(
         &mut self,
@@ -214,7 +231,14 @@ impl ChainMonitor {
         contention: Contention,
         is_local: impl FnMut(&Contact) -> bool,
     ) {
-        self.penalties.replace_holder(now, chain, peer_id, contention, is_local);
+        self.penalties.replace_holder(
+            now,
+            chain,
+            peer_id,
+            contention,
+            &self.holder_loads,
+            is_local,
+        );
     }
 
     /// Applies `event`, which is not `Contended`. A holder that is not in the chain is ignored, and `Stored` is final.
@@ -341,7 +365,7 @@ impl ChainMonitor {
         let typical_head = self.typical_head.filter(|(_, length)| *length >= attempt.chunk.length);
         let expected = match (attempt.head_duration, typical_head) {
             (Some(duration), typical) => duration.max(typical.unwrap_or_default().0),
-            (None, Some((duration, _))) => HEAD_FACTOR * duration,
+            (None, Some((duration, _))) => HEAD_FACTOR * duration.max(self.link_delay),
             (None, None) => return,
         };
         let (lag, threshold) = (now - attempt.last_event, expected.max(MIN_LAG));
@@ -354,7 +378,11 @@ impl ChainMonitor {
         let receipts = self.get_receipts(attempt);
         let is_progressing = now - receipts.last_time < threshold;
         let received_bytes = receipts.total_bytes.saturating_sub(attempt.receiver_bytes) as f64;
-        let writer_bytes = TRANSMIT_WINDOW_BYTES as f64 * lag.div_duration_f64(expected);
+        let ChunkStart { queued_bytes, chain_bytes, .. } = attempt.chunk;
+        let chain_share =
+            (chain_bytes as f64 / queued_bytes.min(TRANSMIT_WINDOW_BYTES) as f64).min(1.0);
+        let writer_bytes =
+            chain_share * TRANSMIT_WINDOW_BYTES as f64 * lag.div_duration_f64(expected);
         let is_tolerated = is_progressing
             && (lag < BACKLOG_FACTOR * expected || received_bytes >= MIN_RATE_SHARE * writer_bytes);
         let is_known = sender_id

@@ -10,18 +10,20 @@ use heronfs_proto::transfer::{
 };
 use heronfs_proto::{BLOCK_BYTES, BootTime, Capability, ChunkId, Contact, Hash, MIN_COPIES};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore, watch};
+use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 use tokio_util::task::TaskTracker;
 
+use crate::UPLOAD_WINDOW_BYTES;
 use crate::chain::{Chain, MAX_REPLACEMENTS};
 use crate::forward::{ChunkFeed, add_bypass, forward_chunk, send_directly};
 use crate::hop::{HEARTBEAT_INTERVAL, HopPool};
 use crate::local_addresses::LocalAddresses;
 use crate::monitor::{ChainMonitor, ChunkStart};
+use crate::window::{LinkMeter, Window, WindowPermit};
 
-/// The bytes that may be on the writer's own link. Further chunks wait, and choose their holders
-/// only when they start.
+/// The bytes that may be on their way to the head of one chain, and at least on the writer's own link.
+/// Further chunks wait, and choose their holders only when they start.
 pub(crate) const TRANSMIT_WINDOW_BYTES: usize = 12 << 20;
 /// A chunk never takes the whole window, so the link stays busy between two chunks.
 pub(crate) const MIN_CHUNKS_IN_TRANSMIT_WINDOW: usize = 3;
@@ -31,6 +33,8 @@ pub(crate) const MIN_CHUNKS_IN_TRANSMIT_WINDOW: usize = 3;
 const MAX_DIRECT_ATTEMPTS: usize = 4;
 /// The delay before each attempt at one chunk.
 const ATTEMPT_DELAYS_MS: [u64; 5] = [0, 0, 100, 400, 1000];
+/// A chain of shorter chunks is over too soon to delay another one, unless those are full chunks.
+const MIN_CLAIMING_CHUNK_BYTES: u64 = 1 << 20;
 
 /// A chunk to upload.
 #[derive(Clone, Debug)]
@@ -73,7 +77,10 @@ pub struct Uploader(Arc<UploaderState>);
 struct UploaderState {
     writer_id: WriterId,
     pool: HopPool,
-    transmit_window: Semaphore,
+    transmit_window: Arc<Window>,
+    upload_window: Arc<Window>,
+    link_meter: Mutex<LinkMeter>,
+    min_claiming_bytes: u64,
     /// Counts the running attempts.
     attempts: TaskTracker,
     monitor: Mutex<ChainMonitor>,
@@ -87,6 +94,8 @@ struct Outcome {
     failures: Vec<UploadFailure>,
     /// Whether the last attempt replaced a contended holder.
     has_replacements: bool,
+    /// Dropped at the start of the first attempt.
+    queue_permit: Option<WindowPermit>,
 }
 
 impl Uploader {
@@ -94,8 +103,12 @@ impl Uploader {
     pub fn new(network: Network) -> Self {
         Self(Arc::new(UploaderState {
             writer_id: WriterId(rand::random()),
+            min_claiming_bytes: MIN_CLAIMING_CHUNK_BYTES
+                .min(network.parameters().chunk_size.bytes()),
             pool: HopPool::new(network),
-            transmit_window: Semaphore::new(TRANSMIT_WINDOW_BYTES),
+            transmit_window: Window::new(TRANSMIT_WINDOW_BYTES),
+            upload_window: Window::new(UPLOAD_WINDOW_BYTES),
+            link_meter: Mutex::default(),
             attempts: TaskTracker::new(),
             monitor: Mutex::default(),
             local_addresses: Mutex::default(),
@@ -108,6 +121,16 @@ impl Uploader {
         self.0.pool.get_last_progress()
     }
 
+    /// Returns the window in which a writer should keep the bytes of its unstored chunks.
+    pub fn get_window(&self) -> &Arc<Window> {
+        &self.0.upload_window
+    }
+
+    /// Returns the recent peak rate of all chains in bytes per second, once a chunk has been sent.
+    pub fn get_link_rate(&self) -> Option<f64> {
+        self.0.link_meter.lock().get_rate()
+    }
+
     /// Uploads `chunk` to the best candidates of `chain`, and returns the holders that verified
     /// and fsynced it: at least [`MIN_COPIES`], and the target count unless one failed or lagged.
     /// Dropping the future cancels the upload.
@@ -116,6 +139,16 @@ impl Uploader {
         chain: &Chain,
         chunk: OutgoingChunk,
     ) -> Result<Vec<Contact>, UploadError> {
+        self.upload_queued_chunk(chain, chunk, None).await
+    }
+
+    /// Like [`Self::upload_chunk`], and drops `queue_permit` when the transmission starts.
+    pub async fn upload_queued_chunk(
+        &self,
+        chain: &Chain,
+        chunk: OutgoingChunk,
+        queue_permit: Option<WindowPermit>,
+    ) -> Result<Vec<Contact>, UploadError> {
         let OutgoingChunk { chunk_id, data, block_hashes, capability } = chunk;
         let blocks = data.chunks(BLOCK_BYTES).map(|block| data.slice_ref(block)).collect();
         let (_, blocks) = watch::channel(blocks);
@@ -123,7 +156,7 @@ impl Uploader {
         let writer_id = self.0.writer_id;
         let header =
             ChunkHeader { chunk_id, writer_id, digest, capability, downstream: Vec::new() };
-        let mut outcome = Outcome::default();
+        let mut outcome = Outcome { queue_permit, ..Outcome::default() };
         for delay_ms in ATTEMPT_DELAYS_MS {
             if delay_ms > 0 {
                 tokio::time::sleep(Duration::from_millis(delay_ms)).await;
@@ -152,6 +185,13 @@ impl Uploader {
 }
 
 impl UploaderState {
+    fn resize_windows(&self) {
+        let chain_count = self.monitor.lock().holder_loads.count_chains();
+        let (transmit_bytes, upload_bytes) = self.link_meter.lock().compute_windows(chain_count);
+        self.transmit_window.set_size(transmit_bytes);
+        self.upload_window.set_size(upload_bytes);
+    }
+
     async fn run_attempt(
         &self,
         chain: &Chain,
@@ -160,19 +200,28 @@ impl UploaderState {
         outcome: &mut Outcome,
     ) {
         let (chunk_index, length) = (header.chunk_id.index, header.digest.length);
-        let permit_count =
-            length.min((TRANSMIT_WINDOW_BYTES / MIN_CHUNKS_IN_TRANSMIT_WINDOW) as u32);
-        let mut transmit_permit = self.transmit_window.acquire_many(permit_count).await.ok();
-        let (rotation, head_guard) =
-            chain.head_rotation.enter_chain(BootTime::now(), chunk_index).await;
-        let mut head_guard = Some(head_guard);
-        let queued_bytes = TRANSMIT_WINDOW_BYTES - self.transmit_window.available_permits();
-        let _token = self.attempts.token();
-        let is_direct = queued_bytes <= BLOCK_BYTES && self.attempts.len() <= MAX_DIRECT_ATTEMPTS;
-        let chunk = ChunkStart { rotation, length, queued_bytes: queued_bytes.max(1), is_direct };
-        let stored = std::mem::take(&mut outcome.stored);
         let is_local =
             |holder: &Contact| self.local_addresses.lock().is_on_local_link(holder.address.ip());
+        if u64::from(length) >= self.min_claiming_bytes {
+            self.monitor.lock().claim_holders(BootTime::now(), chain, is_local);
+        }
+        self.resize_windows();
+        let share_bytes =
+            (length as usize).min(TRANSMIT_WINDOW_BYTES / MIN_CHUNKS_IN_TRANSMIT_WINDOW);
+        let chain_permit = chain.transmit_window.acquire_bytes(share_bytes).await;
+        let link_permit = self.transmit_window.acquire_bytes(share_bytes).await;
+        let (rotation, head_guard) =
+            chain.head_rotation.enter_chain(BootTime::now(), chunk_index).await;
+        outcome.queue_permit = None;
+        let rate_sample = self.link_meter.lock().begin_sample(BootTime::now());
+        let (mut transmit_permits, mut head_guard) =
+            (Some([chain_permit, link_permit]), Some(head_guard));
+        let queued_bytes = self.transmit_window.get_used_bytes().max(share_bytes);
+        let chain_bytes = chain.transmit_window.get_used_bytes();
+        let _token = self.attempts.token();
+        let is_direct = queued_bytes <= BLOCK_BYTES && self.attempts.len() <= MAX_DIRECT_ATTEMPTS;
+        let chunk = ChunkStart { rotation, length, queued_bytes, chain_bytes, is_direct };
+        let stored = std::mem::take(&mut outcome.stored);
         let attempt =
             self.monitor.lock().begin_attempt(BootTime::now(), chain, chunk, stored, is_local);
         header.downstream = attempt.list_holders().collect();
@@ -188,7 +237,10 @@ impl UploaderState {
             let mut attempt = attempt.lock();
             self.monitor.lock().handle_event(BootTime::now(), &mut attempt, event);
             tracing::trace!(chunk_index, ?event);
-            transmit_permit.take_if(|_| attempt.is_transmitted());
+            if transmit_permits.take_if(|_| attempt.is_transmitted()).is_some() {
+                self.link_meter.lock().end_sample(BootTime::now(), rate_sample, length);
+                self.resize_windows();
+            }
             head_guard.take_if(|_| attempt.has_passed_head());
             if attempt.awaits_only_slow_disks() {
                 early_end.notify_one();
@@ -203,7 +255,10 @@ impl UploaderState {
                 let _ = timeout(HEARTBEAT_INTERVAL, chain.holder_replaced.notified()).await;
                 let mut attempt = attempt.lock();
                 attempt.request_replacements(chain, |bypass| add_bypass(&bypass_sender, bypass));
+                let queued_bytes = self.transmit_window.get_used_bytes();
+                let link_delay = self.link_meter.lock().estimate_delay(queued_bytes);
                 let mut monitor = self.monitor.lock();
+                monitor.link_delay = link_delay;
                 monitor.last_link_progress = self.pool.get_last_progress();
                 if monitor.penalize_slow_disks(BootTime::now(), &attempt) {
                     return;

@@ -10,7 +10,9 @@ use heronfs_proto::index::{
     UPLOAD_KEEP_ALIVE_INTERVAL, UploadRequest,
 };
 use heronfs_proto::transfer::UploadFailure;
-use heronfs_proto::{BootTime, Capability, ChunkId, Contact, Hash, MIN_COPIES, SegmentId};
+use heronfs_proto::{
+    BootTime, Capability, ChunkBitmap, ChunkId, Contact, Hash, MIN_COPIES, SegmentId,
+};
 use heronfs_routing::{
     CallId, CallSet, IndexCall, Lookup, Output, Procedure, Router, RoutingError,
 };
@@ -75,6 +77,9 @@ pub struct BlobUpload {
     calls: CallSet<Result<StoredBlob>>,
     /// The hashes that the index does not have yet.
     manifest: BlobManifest,
+    /// Those of the chunks that follow one which has not been added.
+    later_hashes: BTreeMap<u32, Hash>,
+    /// One more than the largest index of a chunk.
     chunk_count: u32,
     is_input_complete: bool,
     /// The chunks that wait for the candidates of their segment.
@@ -117,6 +122,7 @@ impl BlobUpload {
             timeout,
             calls: CallSet::new(router),
             manifest: BlobManifest { chunk_hashes, length: 0, striping: Striping::default() },
+            later_hashes: BTreeMap::new(),
             chunk_count: 0,
             is_input_complete: false,
             unplaced_chunks: BTreeSet::new(),
@@ -151,19 +157,36 @@ impl BlobUpload {
 
     /// Appends a chunk of `length` bytes. The caller keeps its bytes until it is stored.
     pub fn add_chunk(&mut self, now: BootTime, chunk_hash: Hash, length: u64) -> ChunkId {
-        let chunk_id = ChunkId { blob_id: self.allocation.blob_id, index: self.chunk_count };
+        self.insert_chunk(now, self.chunk_count, chunk_hash, self.manifest.length + length)
+    }
+
+    /// Like [`Self::add_chunk`], for the stored chunk at `index`, which ends at `end_offset`. Chunks
+    /// can come in any order, but none may be missing at the end of the input.
+    pub fn insert_chunk(
+        &mut self,
+        now: BootTime,
+        index: u32,
+        chunk_hash: Hash,
+        end_offset: u64,
+    ) -> ChunkId {
+        let chunk_id = ChunkId { blob_id: self.allocation.blob_id, index };
         if self.unstored_chunk_count == 0 {
             self.progress_at = now;
         }
-        self.chunk_count += 1;
+        self.chunk_count = self.chunk_count.max(index + 1);
         self.unstored_chunk_count += 1;
-        self.manifest.chunk_hashes.hashes.push(chunk_hash);
+        self.later_hashes.insert(index, chunk_hash);
+        let ChunkHashes { first_chunk_index, hashes, .. } = &mut self.manifest.chunk_hashes;
+        while let Some(hash) = self.later_hashes.remove(&(*first_chunk_index + hashes.len() as u32))
+        {
+            hashes.push(hash);
+        }
         self.copies
             .entry(chunk_id.segment_id())
             .or_default()
             .hashes
             .extend([(chunk_id, chunk_hash)]);
-        self.manifest.length += length;
+        self.manifest.length = self.manifest.length.max(end_offset);
         self.queue_chunk(chunk_id, now);
         self.run_due_work(now);
         chunk_id
@@ -171,8 +194,17 @@ impl BlobUpload {
 
     /// Declares that no chunk follows.
     pub fn end_input(&mut self, now: BootTime) {
+        if !self.later_hashes.is_empty() {
+            return self
+                .finish(Err(Error::InvalidArgument("the input has ended early".to_owned())));
+        }
         self.is_input_complete = true;
         self.run_due_work(now);
+    }
+
+    /// Returns whether every chunk of the full segment `segment_id` is stored.
+    pub fn is_segment_stored(&self, segment_id: SegmentId) -> bool {
+        self.copies.get(&segment_id).is_some_and(|copies| copies.chunks == ChunkBitmap::MAX)
     }
 
     /// Returns whether the capability covers every chunk so far.

@@ -102,7 +102,7 @@ impl Client {
         let ranges =
             splice.as_ref().map_or(vec![file_range], |splice| splice.upload_ranges.clone());
         let upload_bytes = ranges.iter().map(|range| range.end - range.start).sum();
-        let mut upload = self.start_upload(&path.volume, upload_bytes);
+        let mut upload = self.start_upload_with_length(&path.volume, upload_bytes);
         for range in ranges {
             let mut base_bytes = base.allow_retained().read_range(range.clone());
             while let Some(bytes) = base_bytes.next().await? {

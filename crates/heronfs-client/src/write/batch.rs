@@ -9,8 +9,8 @@ use heronfs_proto::index::{Entry, MAX_BATCH_LENGTH, MAX_REQUEST_BYTES, Mutation}
 use heronfs_proto::path::RemotePath;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::chunk_sender::join_task;
 use super::commit::extract_entry;
-use super::upload::join_task;
 use super::{StoredContent, TreePath};
 use crate::{Client, Error, Result, WriteOptions};
 
@@ -106,7 +106,7 @@ impl Client {
                 })?
             }
             PutSource::Bytes(data) => {
-                let mut upload = self.start_upload(&path.volume, data.len() as u64);
+                let mut upload = self.start_upload_with_length(&path.volume, data.len() as u64);
                 upload.write(data).await?;
                 upload.finish().await?
             }

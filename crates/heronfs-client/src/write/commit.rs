@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use heronfs_proto::hash_tree::hash_content;
 use heronfs_proto::index::{
-    Attributes, Content, Entry, IndexRequest, MultipartId, Mutation, Outcome,
+    Attributes, Content, Entry, IndexRequest, MultipartId, Mutation, Outcome, Striping,
     UPLOAD_KEEP_ALIVE_INTERVAL, UploadRequest,
 };
 use heronfs_proto::path::{Name, RemotePath};
@@ -52,6 +52,12 @@ impl StoredContent {
             blake3: hash_content(&[]),
             blob: None,
             splice: None,
+        }
+    }
+
+    pub(super) fn set_striping(&mut self, striping: Striping) {
+        if let Some((blob, _)) = &mut self.blob {
+            blob.manifest.striping = striping;
         }
     }
 

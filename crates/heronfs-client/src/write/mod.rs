@@ -5,33 +5,36 @@ mod append;
 mod batch;
 mod chunk;
 mod chunk_buffer;
+mod chunk_sender;
 mod commit;
 mod directory_reservation;
 mod local_file;
+mod lookahead;
 mod name_reservation;
 mod next_placement;
 mod shared_chunks;
+mod spool;
 mod upload;
 mod upload_task;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 pub use batch::{PutItem, PutSource};
 pub use commit::StoredContent;
 pub use directory_reservation::DirectoryReservation;
 use heronfs_net::Network;
-use heronfs_transfer::{BufferPool, UPLOAD_WINDOW_BYTES, Uploader};
+use heronfs_transfer::{BufferPool, Uploader};
 pub use local_file::{PERMISSION_BITS, TreePath, hash_file, read_attributes};
 pub use name_reservation::NameReservation;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 pub use upload::Upload;
 
 /// What all writes of one client share.
 pub(crate) struct WriteState {
     uploader: Uploader,
-    /// One permit for each byte of a chunk that is not stored yet. This bounds the memory.
-    window: Arc<Semaphore>,
+    /// The bytes in the temporary files of all uploads.
+    spooled_bytes: Arc<AtomicU64>,
     chunk_buffers: BufferPool,
     spare_blobs: allocation::SpareBlobs,
     next_placement: Mutex<Option<next_placement::NextPlacement>>,
@@ -42,7 +45,7 @@ impl WriteState {
     pub(crate) fn new(network: Network) -> Self {
         Self {
             uploader: Uploader::new(network),
-            window: Arc::new(Semaphore::new(UPLOAD_WINDOW_BYTES)),
+            spooled_bytes: Arc::default(),
             chunk_buffers: BufferPool::default(),
             spare_blobs: allocation::SpareBlobs::default(),
             next_placement: Mutex::default(),

@@ -1,72 +1,92 @@
 //! The streaming writer of one file's content.
 
 use std::fs::File;
-use std::io::{self, Read, Seek};
-use std::pin::pin;
+use std::io::{self, Read, Seek, SeekFrom};
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::{BufMut, Bytes};
-use futures::FutureExt;
+use heronfs_proto::index::Striping;
 use heronfs_proto::path::Name;
 use heronfs_proto::{BLOCK_BYTES, ChunkSize, MAX_CHUNKS_PER_BLOB};
-use heronfs_transfer::{MAX_CONCURRENT_CHUNKS, UPLOAD_WINDOW_BYTES};
+use heronfs_transfer::WindowPermit;
 use tokio::io::{AsyncRead, AsyncReadExt};
-use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
-use tokio::task::{JoinError, spawn_blocking};
-use tokio_util::task::AbortOnDropHandle;
+use tokio::task::spawn_blocking;
 
 use super::StoredContent;
-use super::chunk::HashedChunk;
+use super::chunk::{ChunkPermits, ChunkPosition};
 use super::chunk_buffer::ChunkBuffer;
+use super::chunk_sender::{ChunkSender, MIN_WINDOW_SHARE, join_task};
 use super::local_file::{has_changed, has_reliable_timestamps, hash_file, read_attributes};
-use super::upload_task::{LINK_CHECKS_PER_TIMEOUT, PendingChunk, upload_blob};
+use super::lookahead::Lookahead;
 use crate::{Client, Error, Result};
 
-/// A chunk takes at least this much of the window, which bounds the number of chunks in flight.
-const MIN_WINDOW_SHARE: usize = UPLOAD_WINDOW_BYTES / MAX_CONCURRENT_CHUNKS;
-/// Uploads that wait for their index leave this much of the window to those of other volumes.
-const RESERVED_WINDOW_BYTES: usize = UPLOAD_WINDOW_BYTES / 2;
-/// Up to this size, hashing takes less time than a handover to another thread.
-const MAX_INLINE_HASH_BYTES: usize = 2 * BLOCK_BYTES;
 /// The default pipe buffer of 64 KiB costs the producer and the reader a wake-up for each block.
 const PIPE_BYTES: usize = 1 << 20;
+/// Content of unknown length is read ahead after this many chunks, so a small file needs no backlog.
+const LOOKAHEAD_START_COUNT: u32 = 4;
 
 /// Content that is being stored. Nothing is visible before [`Client::commit`], and dropping the
 /// upload discards it.
 ///
-/// It buffers at most one chunk. All uploads of a client share 64 MiB for the chunks in flight.
+/// It buffers at most two chunks. All uploads of a client share a window for the chunks in flight,
+/// of 64 to 320 MiB by the rate of the link. Content of unknown length that arrives faster than it is
+/// sent waits in temporary files, of at most 4 GiB, so that it can use several chains at once.
 pub struct Upload {
     client: Client,
-    volume: Name,
-    expected_bytes: u64,
+    /// The length of the content, if it is known exactly.
+    length: Option<u64>,
     /// The start of the next chunk.
     buffer: ChunkBuffer,
     chunk_count: u32,
-    /// Started for the first chunk, so an empty file allocates no blob.
-    task: Option<UploadTask>,
-    failure: Option<Error>,
+    sent_bytes: u64,
+    order: ChunkOrder,
+    is_order_chosen: bool,
+    stage: Stage,
 }
 
-struct UploadTask {
-    sender: mpsc::Sender<PendingChunk>,
-    /// Whether the index has permitted every chunk so far.
-    is_permitted: watch::Receiver<bool>,
-    handle: AbortOnDropHandle<Result<StoredContent>>,
+/// The order in which the chunks are read and stored.
+enum ChunkOrder {
+    Sequential,
+    /// The blob is striped for this number of chunks.
+    Striped(u32),
+    /// The blob is stored in order, and a file is read at these chunk indexes, in turn from several
+    /// segments. This gives parallel chains below feature level 3.
+    Interleaved(Vec<u32>),
+}
+
+enum Stage {
+    Sending(ChunkSender),
+    ReadingAhead(Lookahead),
+    Failed(Error),
 }
 
 impl Client {
     /// Starts to store content in `volume`. `expected_bytes` is its length if known, else 0.
     /// Under a quota it is reserved at the start, and stays charged if the content is shorter.
     pub fn start_upload(&self, volume: &Name, expected_bytes: u64) -> Upload {
+        let stage = match validate_length(self.parameters().chunk_size, expected_bytes) {
+            Ok(()) => {
+                Stage::Sending(ChunkSender::new(self.clone(), volume.clone(), expected_bytes))
+            }
+            Err(error) => Stage::Failed(error),
+        };
         Upload {
             client: self.clone(),
-            volume: volume.clone(),
-            expected_bytes,
+            length: None,
             buffer: ChunkBuffer::default(),
             chunk_count: 0,
-            task: None,
-            failure: validate_length(self.parameters().chunk_size, expected_bytes).err(),
+            sent_bytes: 0,
+            order: ChunkOrder::Sequential,
+            is_order_chosen: false,
+            stage,
         }
+    }
+
+    /// Like [`Self::start_upload`], for content of exactly `length` bytes, which is striped without
+    /// temporary files. With any other length, the upload may fail.
+    pub fn start_upload_with_length(&self, volume: &Name, length: u64) -> Upload {
+        Upload { length: Some(length), ..self.start_upload(volume, length) }
     }
 }
 
@@ -112,51 +132,32 @@ impl Upload {
     /// It fails if a regular file changes meanwhile, because the content would mix two states.
     /// If its timestamps cannot prove the absence of a change, it is read twice.
     pub async fn finish_with_file(mut self, mut file: File) -> Result<StoredContent> {
-        let wrap_error = |cause| Error::from_io("cannot read the input", cause);
-        let metadata = file.metadata().map_err(wrap_error)?;
+        let metadata = file.metadata().map_err(describe_input_error)?;
         let start_offset = file.stream_position().ok().filter(|_| metadata.is_file());
-        let mut remaining_bytes =
-            start_offset.map_or(u64::MAX, |offset| metadata.len().saturating_sub(offset));
+        let file_range = start_offset.map(|offset| offset..metadata.len().max(offset));
         // A file in /proc has the length 0, and other content in each read.
         let reread_offset = start_offset
             .filter(|_| metadata.len() > 0 && !has_reliable_timestamps(&file, &metadata));
         // This fails unless the input is a pipe, and the default size still works.
         let _ = rustix::pipe::fcntl_setpipe_size(&file, PIPE_BYTES);
         let file = Arc::new(file);
-        loop {
-            let missing_bytes = self.count_missing_bytes();
-            let expected_bytes = remaining_bytes.min(missing_bytes as u64) as usize;
-            let permit = self.acquire_window(self.buffer.len() + expected_bytes).await?;
-            if expected_bytes == missing_bytes {
-                self.reserve_buffer(missing_bytes);
-            }
-            let (file, mut buffer) = (file.clone(), std::mem::take(&mut self.buffer));
-            let read_chunk = move || {
-                let bytes = buffer.get_bytes_mut();
-                bytes.reserve_exact(expected_bytes);
-                (&*file).take(missing_bytes as u64).read_to_end(bytes).map(|_| buffer)
-            };
-            let buffer = join_task(spawn_blocking(read_chunk).await)?.map_err(wrap_error)?;
-            let is_last = buffer.len() < self.get_chunk_bytes();
-            remaining_bytes = remaining_bytes.saturating_sub(missing_bytes as u64);
-            if buffer.len() > 0 {
-                self.send_chunk(buffer.into(), permit).await?;
-            }
-            if is_last {
-                break;
-            }
-        }
+        let result = self.send_file(&file, file_range).await;
         if !metadata.is_file() {
+            result?;
             return self.finish().await;
         }
-        let build_change_error =
-            || wrap_error(io::Error::other("it changed while it was read; nothing was stored"));
-        if has_changed(&metadata, &file.metadata().map_err(wrap_error)?) {
+        let build_change_error = || {
+            describe_input_error(io::Error::other(
+                "it changed while it was read; nothing was stored",
+            ))
+        };
+        if has_changed(&metadata, &file.metadata().map_err(describe_input_error)?) {
             return Err(build_change_error());
         }
+        result?;
         // This precedes `finish`, which ends the keep-alives of the upload.
         let reread = move || reread_offset.map(|offset| hash_file(&file, offset)).transpose();
-        let second_hash = join_task(spawn_blocking(reread).await)?.map_err(wrap_error)?;
+        let second_hash = join_task(spawn_blocking(reread).await)?.map_err(describe_input_error)?;
         let mut content = self.finish().await?;
         if second_hash.is_some_and(|hash| hash != content.blake3()) {
             return Err(build_change_error());
@@ -167,7 +168,13 @@ impl Upload {
 
     /// Returns whether the upload has failed, which can also happen between calls.
     pub fn has_failed(&self) -> bool {
-        self.failure.is_some() || self.task.as_ref().is_some_and(|task| task.handle.is_finished())
+        match &self.stage {
+            Stage::Sending(sender) => {
+                sender.get_liveness().is_some_and(|it| it.has_changed().is_err())
+            }
+            Stage::ReadingAhead(lookahead) => lookahead.has_failed(),
+            Stage::Failed(_) => true,
+        }
     }
 
     /// Waits until every chunk is stored on at least 3 peers.
@@ -175,9 +182,80 @@ impl Upload {
         if self.buffer.len() > 0 {
             self.send_buffer().await?;
         }
-        // A wait for the window can start the task before the input turns out to be empty.
-        self.task.take_if(|_| self.chunk_count == 0);
-        self.join_upload_task().await
+        match (&mut self.stage, self.length) {
+            (Stage::Failed(error), _) => Err(error.clone()),
+            (_, Some(length))
+                if length != self.sent_bytes && !matches!(self.order, ChunkOrder::Sequential) =>
+            {
+                Err(describe_length_error(self.sent_bytes, length))
+            }
+            (Stage::Sending(sender), _) => sender.finish().await,
+            (Stage::ReadingAhead(lookahead), _) => lookahead.finish().await,
+        }
+    }
+
+    /// Sends the rest of `file`, which is `file_range` if it is a regular one.
+    async fn send_file(&mut self, file: &Arc<File>, file_range: Option<Range<u64>>) -> Result<()> {
+        let chunk_size = self.client.parameters().chunk_size;
+        let file_bytes = file_range.as_ref().map(|range| range.end - range.start);
+        if self.chunk_count == 0 && self.buffer.len() == 0 {
+            self.length = self.length.or(file_bytes.filter(|&length| length > 0));
+            self.choose_order(file_bytes.is_some() && file_bytes == self.length).await;
+        }
+        let mut remaining_bytes = file_bytes.unwrap_or(u64::MAX);
+        loop {
+            let missing_bytes = self.count_missing_bytes();
+            let expected_bytes = remaining_bytes.min(missing_bytes as u64) as usize;
+            let permit = self.acquire_window(self.buffer.len() + expected_bytes).await?;
+            if expected_bytes == missing_bytes {
+                self.reserve_buffer(missing_bytes);
+            }
+            let offset = (self.get_interleaved_index().zip(file_range.as_ref()))
+                .map(|(index, range)| range.start + chunk_size.get_chunk_offset(index));
+            let (file, mut buffer) = (file.clone(), std::mem::take(&mut self.buffer));
+            let read_chunk = move || {
+                offset.map(|offset| (&*file).seek(SeekFrom::Start(offset))).transpose()?;
+                let bytes = buffer.get_bytes_mut();
+                bytes.reserve_exact(expected_bytes);
+                (&*file).take(missing_bytes as u64).read_to_end(bytes).map(|_| buffer)
+            };
+            let buffer =
+                join_task(spawn_blocking(read_chunk).await)?.map_err(describe_input_error)?;
+            let is_last = buffer.len() < self.get_chunk_bytes();
+            remaining_bytes = remaining_bytes.saturating_sub(missing_bytes as u64);
+            if buffer.len() > 0 {
+                self.send_chunk(buffer.into(), permit).await?;
+            }
+            if is_last {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Chooses the order for a known length, before the first chunk.
+    async fn choose_order(&mut self, is_seekable: bool) {
+        let Some(length) = self.length.filter(|_| !self.is_order_chosen) else { return };
+        self.is_order_chosen = true;
+        let chunk_size = self.client.parameters().chunk_size;
+        if let Err(error) = validate_length(chunk_size, length) {
+            self.stage = Stage::Failed(error);
+            return;
+        }
+        let chunk_count = chunk_size.count_chunks(length);
+        let striping = Striping::from_chunk_count(chunk_count);
+        if !striping.is_striped() {
+            return;
+        }
+        if self.client.can_record_intent().await {
+            self.order = ChunkOrder::Striped(chunk_count);
+        } else if is_seekable {
+            self.order = ChunkOrder::Interleaved(striping.list_stored_indexes(chunk_count));
+        }
+    }
+
+    fn get_interleaved_index(&self) -> Option<u32> {
+        let ChunkOrder::Interleaved(indexes) = &self.order else { return None };
+        indexes.get(self.chunk_count as usize).copied()
     }
 
     fn get_chunk_bytes(&self) -> usize {
@@ -199,54 +277,14 @@ impl Upload {
         }
     }
 
-    /// Fails if no upload of the client makes progress for the timeout.
-    async fn acquire_window(&mut self, byte_count: usize) -> Result<OwnedSemaphorePermit> {
-        self.failure.clone().map_or(Ok(()), Err)?;
-        let window = self.client.write_state().window.clone();
-        let permit_count = byte_count.max(MIN_WINDOW_SHARE);
-        if byte_count > 0
-            && window.available_permits() < RESERVED_WINDOW_BYTES + permit_count
-            && self.get_or_start_task().is_permitted.wait_for(|&it| it).await.is_err()
-        {
-            return Err(self.record_task_failure().await);
-        }
-        let (uploader, timeout) = (&self.client.write_state().uploader, self.client.timeout());
-        let mut permit = pin!(window.acquire_many_owned(permit_count as u32));
-        let mut idle_count = 0;
-        while idle_count < LINK_CHECKS_PER_TIMEOUT {
-            let progress_at = uploader.get_last_progress();
-            if let Ok(permit) =
-                tokio::time::timeout(timeout / LINK_CHECKS_PER_TIMEOUT, &mut permit).await
-            {
-                return permit.map_err(|_| Error::Unavailable("the client is closed".to_owned()));
-            }
-            idle_count =
-                if uploader.get_last_progress() == progress_at { idle_count + 1 } else { 0 };
-        }
-        let cause = format!("no holder received a byte of the earlier chunks in {timeout:?}");
-        Err(self.failure.insert(Error::Unavailable(cause)).clone())
-    }
-
-    fn get_or_start_task(&mut self) -> &mut UploadTask {
-        self.task.get_or_insert_with(|| {
-            let (sender, receiver) = mpsc::channel(MAX_CONCURRENT_CHUNKS);
-            let (permission, is_permitted) = watch::channel(false);
-            let (client, volume) = (self.client.clone(), self.volume.clone());
-            let upload = upload_blob(client, volume, self.expected_bytes, receiver, permission);
-            UploadTask {
-                sender,
-                is_permitted,
-                handle: AbortOnDropHandle::new(tokio::spawn(upload)),
-            }
-        })
-    }
-
-    /// The task ends before its input only with an error.
-    async fn record_task_failure(&mut self) -> Error {
-        let error = self.join_upload_task().await.err();
-        self.failure
-            .insert(error.unwrap_or(Error::Unavailable("the upload ended".to_owned())))
-            .clone()
+    /// A backlog acquires the window itself, so with one the result is `None`.
+    async fn acquire_window(&mut self, byte_count: usize) -> Result<Option<WindowPermit>> {
+        let result = match &mut self.stage {
+            Stage::Sending(sender) => sender.acquire_window(byte_count).await.map(Some),
+            Stage::ReadingAhead(_) => Ok(None),
+            Stage::Failed(error) => Err(error.clone()),
+        };
+        result.inspect_err(|error| self.stage = Stage::Failed(error.clone()))
     }
 
     async fn send_chunk_if_full(&mut self) -> Result<()> {
@@ -254,51 +292,61 @@ impl Upload {
     }
 
     async fn send_buffer(&mut self) -> Result<()> {
+        self.choose_order(false).await;
         let permit = self.acquire_window(self.buffer.len()).await?;
         let data = std::mem::take(&mut self.buffer).into();
         self.send_chunk(data, permit).await
     }
 
-    async fn send_chunk(&mut self, data: Bytes, permit: OwnedSemaphorePermit) -> Result<()> {
-        let (chunk_size, chunk_index) = (self.client.parameters().chunk_size, self.chunk_count);
-        if let Err(error) =
-            validate_length(chunk_size, chunk_size.get_chunk_offset(chunk_index) + 1)
+    async fn send_chunk(&mut self, data: Bytes, permit: Option<WindowPermit>) -> Result<()> {
+        let result = self.pass_chunk(data, permit).await;
+        result.inspect_err(|error| self.stage = Stage::Failed(error.clone()))?;
+        if self.chunk_count == LOOKAHEAD_START_COUNT
+            && self.length.is_none()
+            && self.client.can_record_intent().await
         {
-            self.failure.get_or_insert(error);
-        }
-        if let Some(error) = &self.failure {
-            return Err(error.clone());
-        }
-        self.chunk_count += 1;
-        let is_small = data.len() <= MAX_INLINE_HASH_BYTES;
-        let hash_chunk = move || HashedChunk::new(chunk_size, chunk_index, data, permit);
-        let chunk = if is_small {
-            std::future::ready(Ok(hash_chunk())).boxed()
-        } else {
-            spawn_blocking(hash_chunk).map(join_task).boxed()
-        };
-        if self.get_or_start_task().sender.send(chunk).await.is_err() {
-            return Err(self.record_task_failure().await);
+            let cancellation = Stage::Failed(Error::Unavailable("the upload ended".to_owned()));
+            if let Stage::Sending(sender) = std::mem::replace(&mut self.stage, cancellation) {
+                let lookahead = Lookahead::new(self.client.clone(), sender, self.chunk_count);
+                self.stage = Stage::ReadingAhead(lookahead);
+            }
         }
         Ok(())
     }
 
-    async fn join_upload_task(&mut self) -> Result<StoredContent> {
-        if let Some(error) = &self.failure {
-            return Err(error.clone());
-        }
-        let Some(UploadTask { sender, handle, .. }) = self.task.take() else {
-            return Ok(StoredContent::new_empty());
+    async fn pass_chunk(&mut self, data: Bytes, permit: Option<WindowPermit>) -> Result<()> {
+        let content_index = self.get_interleaved_index().unwrap_or(self.chunk_count);
+        self.chunk_count += 1;
+        self.sent_bytes += data.len() as u64;
+        validate_length(self.client.parameters().chunk_size, self.sent_bytes)?;
+        let sender = match &mut self.stage {
+            Stage::Sending(sender) => sender,
+            Stage::ReadingAhead(lookahead) => return lookahead.push_chunk(data).await,
+            Stage::Failed(error) => return Err(error.clone()),
         };
-        drop(sender);
-        join_task(handle.await)?
+        let stored_index = match self.order {
+            ChunkOrder::Sequential => sender.planner.assign_chunk(self.chunk_count, false),
+            ChunkOrder::Striped(chunk_count) => sender.planner.assign_chunk(chunk_count, true),
+            ChunkOrder::Interleaved(_) => Some(content_index),
+        };
+        let build_error =
+            || describe_length_error(self.sent_bytes, self.length.unwrap_or_default());
+        let position =
+            ChunkPosition { content_index, stored_index: stored_index.ok_or_else(build_error)? };
+        let permits =
+            ChunkPermits { _window: permit.expect("a sender gives a permit"), queue: None };
+        sender.send_chunk(position, data.len(), || Ok(data), permits).await
     }
 }
 
-/// Propagates the panic of a task. A task is cancelled only when the runtime shuts down.
-pub(super) fn join_task<T>(result: Result<T, JoinError>) -> Result<T> {
-    result.map_err(|error| match error.try_into_panic() {
-        Ok(payload) => std::panic::resume_unwind(payload),
-        Err(_) => Error::Unavailable("the runtime is shutting down".to_owned()),
-    })
+fn describe_input_error(cause: io::Error) -> Error {
+    Error::from_io("cannot read the input", cause)
+}
+
+fn describe_length_error(actual_bytes: u64, expected_bytes: u64) -> Error {
+    let qualifier = if actual_bytes > expected_bytes { "at least " } else { "" };
+    let cause = format!(
+        "it has {qualifier}{actual_bytes} bytes, expected {expected_bytes}; nothing was stored"
+    );
+    describe_input_error(io::Error::other(cause))
 }

@@ -8,7 +8,7 @@ use futures::future::BoxFuture;
 use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use heronfs_proto::path::Name;
-use heronfs_proto::{BootTime, ChunkId, Contact};
+use heronfs_proto::{BootTime, ChunkId, Contact, SegmentId};
 use heronfs_transfer::{Chain, OutgoingChunk, UploadError};
 use tokio::sync::{mpsc, watch};
 
@@ -44,7 +44,7 @@ pub(super) async fn upload_blob(
     }
     let chunks = stream::poll_fn(|context| receiver.poll_recv(context)).then(|chunk| chunk);
     let mut chunks = pin!(chunks);
-    let mut is_input_open = true;
+    let (chunk_size, mut is_input_open) = (client.parameters().chunk_size, true);
     let mut root_hasher = RootHasher::default();
     let mut unstored_chunks = BTreeMap::<ChunkId, HashedChunk>::new();
     let mut chains = ChainCache::default();
@@ -57,8 +57,8 @@ pub(super) async fn upload_blob(
         }
         permission.send_replace(upload.is_permitted());
         while let Some(transfer) = upload.poll_transfer() {
-            let chain = chains.get_chain(&client, &transfer.candidates);
-            let chunk = &unstored_chunks[&transfer.chunk_id];
+            let chain = chains.get_chain(&client, &transfer);
+            let chunk = unstored_chunks.get_mut(&transfer.chunk_id).expect("it is not stored");
             transfers.push(transfer_chunk(&client, chain, transfer, chunk));
         }
         tokio::select! {
@@ -68,12 +68,17 @@ pub(super) async fn upload_blob(
                     client.progress().add_uploaded_bytes(chunk.data.len() as u64, holders.len());
                 }
                 upload.handle_transfer_result(BootTime::now(), chunk_id, result);
+                if upload.is_segment_stored(chunk_id.segment_id()) {
+                    chains.0.remove(&chunk_id.segment_id());
+                }
             }
             chunk = chunks.next(), if is_input_open => match chunk.transpose()? {
                 Some(chunk) => {
                     root_hasher.add_chunk(&chunk);
-                    let length = chunk.data.len() as u64;
-                    let chunk_id = upload.add_chunk(BootTime::now(), chunk.chunk_hash, length);
+                    let index = chunk.position.stored_index;
+                    let end_offset = chunk_size.get_chunk_offset(index) + chunk.data.len() as u64;
+                    let chunk_id =
+                        upload.insert_chunk(BootTime::now(), index, chunk.chunk_hash, end_offset);
                     unstored_chunks.insert(chunk_id, chunk);
                 }
                 None => {
@@ -91,26 +96,29 @@ fn transfer_chunk<'a>(
     client: &'a Client,
     chain: Chain,
     transfer: ChunkTransfer,
-    chunk: &HashedChunk,
+    chunk: &mut HashedChunk,
 ) -> BoxFuture<'a, (ChunkId, Result<Vec<Contact>, UploadError>)> {
     let ChunkTransfer { chunk_id, capability, .. } = transfer;
     let (data, block_hashes) = (chunk.data.clone(), chunk.block_hashes.clone());
+    let queue_permit = chunk.permits.queue.take();
     let chunk = OutgoingChunk { chunk_id, data, block_hashes, capability };
-    async move { (chunk_id, client.write_state().uploader.upload_chunk(&chain, chunk).await) }
+    let uploader = &client.write_state().uploader;
+    async move { (chunk_id, uploader.upload_queued_chunk(&chain, chunk, queue_permit).await) }
         .boxed()
 }
 
-/// The chain of the latest placement, which consecutive chunks share.
+/// The chain of the latest placement of each unfinished segment, which its chunks share.
 #[derive(Default)]
-struct ChainCache(Option<(Arc<[Contact]>, Chain)>);
+struct ChainCache(BTreeMap<SegmentId, (Arc<[Contact]>, Chain)>);
 
 impl ChainCache {
-    fn get_chain(&mut self, client: &Client, candidates: &Arc<[Contact]>) -> Chain {
-        self.0.take_if(|(cached, _)| !Arc::ptr_eq(cached, candidates));
+    fn get_chain(&mut self, client: &Client, transfer: &ChunkTransfer) -> Chain {
+        let (segment_id, candidates) = (transfer.chunk_id.segment_id(), &transfer.candidates);
+        self.0.retain(|id, (cached, _)| *id != segment_id || Arc::ptr_eq(cached, candidates));
         let build_chain = || {
             let chain = Chain::new(candidates.to_vec(), client.parameters().target_copies);
             (candidates.clone(), chain.with_zones(client.router().list_zones(candidates)))
         };
-        self.0.get_or_insert_with(build_chain).1.clone()
+        self.0.entry(segment_id).or_insert_with(build_chain).1.clone()
     }
 }

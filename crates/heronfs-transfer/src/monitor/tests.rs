@@ -9,6 +9,7 @@ const CHUNK: ChunkStart = ChunkStart {
     rotation: 0,
     length: 4 << 20,
     queued_bytes: TRANSMIT_WINDOW_BYTES,
+    chain_bytes: TRANSMIT_WINDOW_BYTES,
     is_direct: false,
 };
 

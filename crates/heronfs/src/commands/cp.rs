@@ -104,7 +104,7 @@ async fn copy_entry(
         EntryKind::File | EntryKind::SplicedFile { .. } => {
             let mut stream =
                 client.read(from, OpenOptions { version, ..OpenOptions::default() }).await?;
-            let mut upload = client.start_upload(&to.volume, entry.size);
+            let mut upload = client.start_upload_with_length(&to.volume, entry.size);
             while let Some(bytes) = stream.next().await? {
                 upload.write(&bytes).await?;
             }

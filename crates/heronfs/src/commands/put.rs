@@ -8,7 +8,7 @@ use std::path::Path;
 
 use anyhow::{Context as _, bail, ensure};
 use clap::Args;
-use heronfs_client::{Client, Error, StoredContent, WriteOptions};
+use heronfs_client::{Client, Error, StoredContent, Upload, WriteOptions};
 use heronfs_proto::index::{Attributes, Condition, Entry, IndexError, VersionId};
 use heronfs_proto::path::RemotePath;
 
@@ -126,6 +126,19 @@ async fn commit_content(
     Ok(client.commit(remote, content, options).await?)
 }
 
+/// The commit fails unless the content has `--size` bytes, so the upload may rely on that length.
+fn start_upload(
+    arguments: &Arguments,
+    client: &Client,
+    remote: &RemotePath,
+    expected_bytes: Option<u64>,
+) -> Upload {
+    match arguments.size {
+        Some(size) => client.start_upload_with_length(&remote.volume, size.0),
+        None => client.start_upload(&remote.volume, expected_bytes.unwrap_or(0)),
+    }
+}
+
 async fn put_file(
     arguments: &Arguments,
     local: &Path,
@@ -149,7 +162,7 @@ async fn put_file(
         attributes = check_destination(client, &remote, arguments.get_condition()).await?;
     }
     let progress = TransferProgress::start(client, expected_bytes);
-    let upload = client.start_upload(&remote.volume, expected_bytes.unwrap_or(0));
+    let upload = start_upload(arguments, client, &remote, expected_bytes);
     let content = upload.finish_with_file(file).await?;
     let attributes = name.map_or(attributes, |_| content.file_attributes.clone());
     let entry = commit_content(arguments, client, &remote, content, attributes).await?;
@@ -170,7 +183,7 @@ async fn put_output(
     client.check_writable(&remote.volume).await?;
     let attributes = check_destination(client, &remote, arguments.get_condition()).await?;
     let store = async |output| {
-        let upload = client.start_upload(&remote.volume, arguments.size.map_or(0, |size| size.0));
+        let upload = start_upload(arguments, client, &remote, None);
         let content = upload.finish_with_file(output).await?;
         commit_content(arguments, client, &remote, content, attributes).await
     };

@@ -1,0 +1,153 @@
+//! Temporary files for the chunks that an upload has read ahead.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use heronfs_transfer::PooledBuffer;
+use rustix::fs::{Mode, OFlags, fstatvfs};
+
+/// A file is freed when its last chunk has been read, usually before the kernel has written it.
+const FILE_BYTES: u64 = 64 << 20;
+/// All spools of a client take at most one in this many of the bytes that would otherwise be free.
+const FREE_SPACE_DIVISOR: u64 = 8;
+
+/// Allocates space in files that have no name.
+pub(super) struct Spool {
+    /// In order of preference. One that fails is removed.
+    directories: Vec<PathBuf>,
+    /// The bytes of all [`SpooledChunk`]s of the client.
+    total_bytes: Arc<AtomicU64>,
+    has_failed_write: Arc<AtomicBool>,
+    file: Weak<File>,
+    file_bytes: u64,
+}
+
+/// Space for one chunk.
+pub(super) struct SpooledChunk {
+    file: Arc<File>,
+    offset: u64,
+    length: usize,
+    /// Linux reports a failed writeback only to `fsync`, and afterwards returns whatever the disk has.
+    checksum: u32,
+    total_bytes: Arc<AtomicU64>,
+    has_failed_write: Arc<AtomicBool>,
+}
+
+impl Spool {
+    /// Uses `cache_directory`, `$TMPDIR` or `/var/tmp`. `/tmp` is often in memory.
+    pub fn new(cache_directory: Option<PathBuf>, total_bytes: Arc<AtomicU64>) -> Self {
+        let directories =
+            [cache_directory, std::env::var_os("TMPDIR").map(Into::into), Some("/var/tmp".into())];
+        let directories = directories.into_iter().flatten().collect();
+        Self {
+            directories,
+            total_bytes,
+            has_failed_write: Arc::default(),
+            file: Weak::new(),
+            file_bytes: 0,
+        }
+    }
+
+    /// Returns `None` if the client's spools would exceed `limit_bytes` or their share of the disk.
+    pub fn allocate_chunk(&mut self, length: usize, limit_bytes: u64) -> Option<SpooledChunk> {
+        let total_bytes = self.total_bytes.load(Ordering::Relaxed) + length as u64;
+        if total_bytes > limit_bytes || self.has_failed_write.load(Ordering::Relaxed) {
+            return None;
+        }
+        let file = self.file.upgrade().filter(|_| self.file_bytes < FILE_BYTES);
+        let file = file.or_else(|| self.create_file())?;
+        let free_bytes = fstatvfs(&file).ok().map(|status| status.f_bavail * status.f_frsize)?;
+        if total_bytes > (free_bytes + total_bytes) / FREE_SPACE_DIVISOR {
+            return None;
+        }
+        let (offset, total_bytes) = (self.file_bytes, self.total_bytes.clone());
+        self.file_bytes += length as u64;
+        total_bytes.fetch_add(length as u64, Ordering::Relaxed);
+        let has_failed_write = self.has_failed_write.clone();
+        Some(SpooledChunk { file, offset, length, checksum: 0, total_bytes, has_failed_write })
+    }
+
+    fn create_file(&mut self) -> Option<Arc<File>> {
+        let flags = OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC;
+        loop {
+            let directory = self.directories.first()?;
+            match rustix::fs::open(directory, flags, Mode::RUSR | Mode::WUSR) {
+                Ok(descriptor) => {
+                    let file = Arc::new(File::from(descriptor));
+                    (self.file, self.file_bytes) = (Arc::downgrade(&file), 0);
+                    return Some(file);
+                }
+                Err(error) => tracing::debug!(?directory, %error, "cannot create a temporary file"),
+            }
+            self.directories.remove(0);
+        }
+    }
+}
+
+impl SpooledChunk {
+    /// Stores `data`, which has the allocated length. This blocks. A failure ends all allocations.
+    pub fn write_data(&mut self, data: &[u8]) -> io::Result<()> {
+        self.checksum = crc32fast::hash(data);
+        self.file.write_all_at(data, self.offset).inspect_err(|error| {
+            tracing::debug!(%error, "cannot write a temporary file");
+            self.has_failed_write.store(true, Ordering::Relaxed);
+        })
+    }
+
+    /// Reads the data into `buffer`. This blocks.
+    pub fn read_data(self, mut buffer: PooledBuffer) -> io::Result<Bytes> {
+        buffer.bytes.resize(self.length, 0);
+        self.file.read_exact_at(&mut buffer.bytes, self.offset)?;
+        if crc32fast::hash(&buffer.bytes) != self.checksum {
+            return Err(io::Error::other("the disk has not kept its bytes"));
+        }
+        Ok(buffer.into())
+    }
+}
+
+impl Drop for SpooledChunk {
+    fn drop(&mut self) {
+        self.total_bytes.fetch_sub(self.length as u64, Ordering::Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use heronfs_transfer::BufferPool;
+
+    use super::*;
+
+    fn create_spool() -> Spool {
+        Spool::new(Some("/nonexistent".into()), Arc::default())
+    }
+
+    #[test]
+    fn chunk_is_returned_only_if_its_file_has_kept_it() {
+        let (mut spool, pool) = (create_spool(), BufferPool::default());
+        let [first, second] = [b"first", b"other"].map(|data| {
+            let mut chunk = spool.allocate_chunk(5, 10).unwrap();
+            chunk.write_data(data).unwrap();
+            chunk
+        });
+        first.file.write_all_at(b"?", 0).unwrap();
+        assert!(first.read_data(pool.take_buffer()).is_err());
+        assert_eq!(second.read_data(pool.take_buffer()).unwrap(), &b"other"[..]);
+    }
+
+    #[test]
+    fn space_is_bounded_by_the_limit_and_by_the_free_space() {
+        let mut spool = create_spool();
+        let chunk = spool.allocate_chunk(6, 10).unwrap();
+        assert!(spool.allocate_chunk(5, 10).is_none());
+        let status = fstatvfs(&chunk.file).unwrap();
+        drop(chunk);
+        assert!(spool.file.upgrade().is_none() && spool.allocate_chunk(10, 10).is_some());
+        let half_free_bytes = (status.f_bavail * status.f_frsize / 2) as usize;
+        assert!(spool.allocate_chunk(half_free_bytes, u64::MAX).is_none());
+    }
+}
