@@ -120,9 +120,9 @@ mod tests {
     }
 
     #[test]
-    fn instant_holiday_without_hints_makes_files_and_volumes_unavailable_until_the_return() {
+    fn instant_holiday_without_tiers_makes_files_and_volumes_unavailable_until_the_return() {
         let report = run_command(
-            "outage holiday --day-one --hints never --window-seconds 0 --volumes 12 \
+            "outage holiday --new-peers --hints never --window-seconds 0 --volumes 12 \
              --idle-seconds 5 --with-return",
         );
         for name in ["unavailable_files", "unavailable_volumes", "repair_tb", "return_drop_tb"] {

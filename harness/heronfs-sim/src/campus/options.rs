@@ -189,9 +189,6 @@ pub struct WeeksOptions {
     /// Every peer is off on a random fifth of the nights.
     #[arg(long)]
     pub without_habits: bool,
-    /// The peers have no history at the start.
-    #[arg(long)]
-    pub new_peers: bool,
 }
 
 #[derive(Debug, Args)]
@@ -199,6 +196,9 @@ pub struct HabitOptions {
     /// Writes the data and creates the volumes before any peer has an uptime history.
     #[arg(long)]
     pub day_one: bool,
+    /// The peers have no history when the scenario starts either.
+    #[arg(long)]
+    pub new_peers: bool,
     /// The share of the peers that are always on.
     #[arg(long, default_value_t = 0.35, value_parser = parse_share)]
     pub always_on_share: f64,

@@ -165,7 +165,8 @@ fn draw_habits(
             Outage::RandomNight => PeerClass::Random,
             _ => PeerClass::draw(outage.habits.always_on_share, random),
         };
-        Habit::draw(class, outage.habits.always_on_share, random)
+        let habit = Habit::draw(class, outage.habits.always_on_share, random);
+        if outage.habits.new_peers { Habit::new(habit.class) } else { habit }
     };
     (0..options.peers as usize).map(draw_habit).collect()
 }

@@ -45,7 +45,7 @@ pub fn run_weeks(options: &CampusOptions, weeks: &WeeksOptions, seed: u64) -> Re
             true => PeerClass::Random,
             false => PeerClass::draw(always_on_share, random),
         };
-        match weeks.new_peers {
+        match weeks.habits.new_peers {
             true => Habit::new(class),
             false => Habit::draw(class, always_on_share, random),
         }
@@ -86,7 +86,7 @@ pub fn run_weeks(options: &CampusOptions, weeks: &WeeksOptions, seed: u64) -> Re
     let file_count = f64::from(options.files);
     let limit = if weeks.without_habits { 0.0 } else { MAX_WEEKLY_TERABYTES_PER_FILE * file_count };
     // The first pass of new peers lasts until their histories are complete.
-    let later_bytes = move_bytes[if weeks.new_peers { 4 } else { 0 }..].iter().copied();
+    let later_bytes = move_bytes[if weeks.habits.new_peers { 4 } else { 0 }..].iter().copied();
     report.check_figure("max_weekly_move_tb", later_bytes.fold(0.0, f64::max) / 1e12, limit);
     report.add_figure(
         "mean_weekly_move_tb",
