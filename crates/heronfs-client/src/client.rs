@@ -21,6 +21,7 @@ use crate::lock::{LockSessions, VolumeFences};
 use crate::progress::Progress;
 use crate::read::RenewalBatches;
 use crate::sequence::{MutateCall, SegmentCopies};
+use crate::shared_lookups::SharedLookups;
 use crate::unsettled_requests::UnsettledRequests;
 use crate::write::WriteState;
 use crate::{ClientConfig, Error, ProgressSnapshot, Result, SeedResolver};
@@ -44,6 +45,7 @@ struct SharedState {
     progress: Progress,
     exchange: CachedExchange,
     renewal_batches: RenewalBatches,
+    shared_lookups: SharedLookups,
     lock_sessions: LockSessions,
     volume_fences: VolumeFences,
     unsettled_requests: UnsettledRequests,
@@ -102,6 +104,7 @@ impl Client {
             exchange: crate::read::create_exchange(pool.clone(), &config),
             pool,
             renewal_batches: RenewalBatches::default(),
+            shared_lookups: SharedLookups::default(),
             lock_sessions: LockSessions::default(),
             volume_fences: VolumeFences::default(),
             unsettled_requests: UnsettledRequests::default(),
@@ -326,6 +329,10 @@ impl Client {
 
     pub(crate) fn unsettled_requests(&self) -> &UnsettledRequests {
         &self.shared.unsettled_requests
+    }
+
+    pub(crate) fn shared_lookups(&self) -> &SharedLookups {
+        &self.shared.shared_lookups
     }
 
     pub(crate) fn write_state(&self) -> &WriteState {

@@ -65,6 +65,7 @@ mod progress;
 mod read;
 mod seeds;
 pub mod sequence;
+mod shared_lookups;
 mod unsettled_requests;
 mod write;
 

@@ -96,7 +96,8 @@ impl<T: Table> State<T> {
                 self.check_root_group()?;
                 check_role(identity, &[Role::Admin, Role::Peer])
             }
-            Query::GetBlobStatuses(_) | Query::GetSegmentHashes(_) => check_role(identity, &[Role::Admin, Role::Peer]),
+            Query::GetBlobStatuses(_) => check_role(identity, &[Role::Admin, Role::Peer]),
+            Query::GetSegmentHashes(_) if identity.role == Role::Peer => Ok(()),
             _ => self.check_access(identity, Access::Read),
         }
     }

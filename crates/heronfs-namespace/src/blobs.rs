@@ -48,17 +48,19 @@ impl<T: Table> State<T> {
     /// A blob is dead only if this state allocated it, or has confirmed the loss of the log that did,
     /// and does not list it. No later command can list it, so no tombstone is needed.
     pub fn get_blob_status(&self, blob_id: BlobId) -> Result<BlobStatus> {
-        let header = &self.header;
+        let (header, counted_id) = (&self.header, blob_id.remove_pack_mark());
         let is_allocated = blob_id.volume_id == self.get_volume()?.volume_id
             && header
                 .epoch_blobs
                 .get(&blob_id.epoch)
-                .is_some_and(|&blobs| blob_id.sequence < blobs.into());
+                .is_some_and(|&blobs| counted_id.sequence < blobs.into());
         let is_suspended = header.is_reclaim_suspended && blob_id.epoch != header.epoch;
         Ok(match self.find_blob(blob_id)? {
             Some(BlobRecord::Pending(_)) => BlobStatus::Pending,
             Some(BlobRecord::Live { .. }) => BlobStatus::Live,
-            None if is_allocated && !is_suspended && !self.is_skipped(blob_id)? => BlobStatus::Dead,
+            None if is_allocated && !is_suspended && !self.is_skipped(counted_id)? => {
+                BlobStatus::Dead
+            }
             None => BlobStatus::Unknown,
         })
     }
@@ -112,7 +114,10 @@ impl WritableState<'_> {
                 if *expected_bytes > 0 {
                     self.enforce_quota(0, *expected_bytes)?;
                 }
-                (0..*blob_count).map(|_| self.allocate_blob(owner)).collect::<Result<_>>()?
+                self.allocate_blobs(owner, *blob_count, false)?
+            }
+            UploadRequest::BeginPacked { blob_count, .. } => {
+                self.allocate_blobs(owner, *blob_count, true)?
             }
             UploadRequest::KeepAlive(blob_ids) => self.extend_uploads(owner, blob_ids)?,
             &UploadRequest::Reserve { blob_id, length } => {
@@ -159,15 +164,30 @@ impl WritableState<'_> {
         Ok(pending_blob_ids)
     }
 
-    fn allocate_blob(&mut self, owner: PeerId) -> Result<BlobId> {
+    /// Packed blobs start a new pack, so that only one writer adds to each.
+    fn allocate_blobs(
+        &mut self,
+        owner: PeerId,
+        count: u32,
+        is_packed: bool,
+    ) -> Result<Vec<BlobId>> {
         let (volume_id, epoch) = (self.get_volume()?.volume_id, self.header.epoch);
-        let sequence = self.header.epoch_blobs.get(&epoch).map_or(0, |&blobs| blobs.into());
-        self.header.epoch_blobs.insert(epoch, EpochBlobs::Allocated(sequence + 1));
-        let blob_id = BlobId { volume_id, epoch, sequence };
-        self.start_upload(blob_id, owner, 0)?;
-        let pending_count = self.header.usage.pending_upload_count;
-        check_limit("the number of pending uploads", pending_count, MAX_PENDING_UPLOADS)?;
-        Ok(blob_id)
+        let next: u64 = self.header.epoch_blobs.get(&epoch).map_or(0, |&blobs| blobs.into());
+        let (first, mark) = match is_packed {
+            true => (next.next_multiple_of(BlobId::COUNT_PER_PACK), BlobId::PACK_MARK),
+            false => (next, 0),
+        };
+        let mut blob_ids = Vec::new();
+        for sequence in first..first + u64::from(count) {
+            check_limit("the sequence number of a blob", sequence, BlobId::PACK_MARK - 1)?;
+            self.header.epoch_blobs.insert(epoch, EpochBlobs::Allocated(sequence + 1));
+            let blob_id = BlobId { volume_id, epoch, sequence: sequence | mark };
+            self.start_upload(blob_id, owner, 0)?;
+            let pending_count = self.header.usage.pending_upload_count;
+            check_limit("the number of pending uploads", pending_count, MAX_PENDING_UPLOADS)?;
+            blob_ids.push(blob_id);
+        }
+        Ok(blob_ids)
     }
 
     fn start_upload(&mut self, blob_id: BlobId, owner: PeerId, hash_count: u32) -> Result<()> {
@@ -201,7 +221,8 @@ impl WritableState<'_> {
             MAX_HASH_COUNT as u64,
         )?;
         let end = u64::from(first_chunk_index) + hashes.len() as u64;
-        check_limit("the number of chunks in a blob", end, MAX_CHUNKS_PER_BLOB.into())?;
+        let max_count = if blob_id.is_packed() { 1 } else { MAX_CHUNKS_PER_BLOB };
+        check_limit("the number of chunks in a blob", end, max_count.into())?;
         check_argument(
             first_chunk_index <= pending.hash_count,
             "first_chunk_index is beyond the appended hashes",

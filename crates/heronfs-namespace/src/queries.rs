@@ -39,7 +39,10 @@ impl<T: Table> State<T> {
                 let reader_level = reader_level.unwrap_or(FeatureLevel::LEVEL_2);
                 Reply::Opened(self.open_version(path, *version, range, reader_level)?)
             }
-            Query::StatOrOpen(path) => self.stat_or_open(path)?,
+            Query::StatOrOpen(path) => self.stat_or_open(path, FeatureLevel::LEVEL_2)?,
+            Query::StatOrOpenAtLevel { path, reader_level } => {
+                self.stat_or_open(path, *reader_level)?
+            }
             Query::GetChunkHashes { blob_id, chunk_range } => {
                 Reply::ChunkHashes(self.read_chunk_hashes(*blob_id, chunk_range.clone())?)
             }
@@ -138,10 +141,9 @@ impl<T: Table> State<T> {
         })
     }
 
-    fn stat_or_open(&self, path: &VolumePath) -> Result<Reply> {
+    fn stat_or_open(&self, path: &VolumePath, reader_level: FeatureLevel) -> Result<Reply> {
         let entry = self.resolve_version(path, None)?.entry;
         let is_small = entry.is_file() && entry.size <= self.get_volume()?.chunk_size.bytes();
-        let reader_level = FeatureLevel::LEVEL_2;
         Ok(if is_small && entry.get_required_reader_level() <= reader_level {
             Reply::Opened(self.open_version(path, None, &(0..entry.size), reader_level)?)
         } else {

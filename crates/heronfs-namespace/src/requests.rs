@@ -86,7 +86,10 @@ impl WritableState<'_> {
                 Ok(Err(IndexError::InvalidRequest("a query cannot enter the log".into())))
             }
             // It never expires: once its outcome is discarded, a repeat only allocates spare blobs.
-            IndexRequest::Upload(request @ UploadRequest::Begin { nonce: Some(nonce), .. }) => {
+            IndexRequest::Upload(
+                request @ (UploadRequest::Begin { nonce: Some(nonce), .. }
+                | UploadRequest::BeginPacked { nonce, .. }),
+            ) => {
                 let request_id = RequestId { sequence: self.header.sequence, nonce: *nonce };
                 self.run_once(identity.key_id, request_id, |state| {
                     state.run_atomically(|state| state.apply_upload_request(identity, request))

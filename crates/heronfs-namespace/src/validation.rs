@@ -13,7 +13,9 @@ use crate::error::{check_argument, check_limit};
 pub fn validate_request(request: &IndexRequest) -> Result<(), IndexError> {
     let batch_length = match request {
         IndexRequest::Mutate { mutations, .. } => mutations.len(),
-        IndexRequest::Upload(UploadRequest::Begin { blob_count, .. }) => *blob_count as usize,
+        IndexRequest::Upload(
+            UploadRequest::Begin { blob_count, .. } | UploadRequest::BeginPacked { blob_count, .. },
+        ) => *blob_count as usize,
         IndexRequest::Upload(
             UploadRequest::KeepAlive(blob_ids) | UploadRequest::Abandon(blob_ids),
         ) => blob_ids.len(),

@@ -5,7 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::Encoded;
-use crate::index::{IndexRequest, Mutation, RemoveMode};
+use crate::index::{IndexRequest, Mutation, RemoveMode, UploadRequest};
 
 /// A set of log commands, of their effects, and of stored formats. A release that adds any raises
 /// [`Self::MAX`], and uses them only after an administrator has finalized that level.
@@ -16,7 +16,7 @@ type RequestPredicate = fn(&IndexRequest) -> bool;
 
 /// The levels that have added variants to requests, each with a predicate for those requests.
 const INTRODUCED_REQUESTS: &[(FeatureLevel, RequestPredicate)] =
-    &[(FeatureLevel::LEVEL_2, has_level_2_mutation), (FeatureLevel::LEVEL_3, has_level_3_mutation)];
+    &[(FeatureLevel::LEVEL_2, has_level_2_mutation), (FeatureLevel::LEVEL_3, is_level_3_request)];
 
 fn has_level_2_mutation(request: &IndexRequest) -> bool {
     let IndexRequest::Mutate { mutations, .. } = request else { return false };
@@ -29,9 +29,13 @@ fn has_level_2_mutation(request: &IndexRequest) -> bool {
     })
 }
 
-fn has_level_3_mutation(request: &IndexRequest) -> bool {
-    let IndexRequest::Mutate { mutations, .. } = request else { return false };
-    mutations.iter().any(|mutation| matches!(mutation, Mutation::Enrollment(_)))
+fn is_level_3_request(request: &IndexRequest) -> bool {
+    match request {
+        IndexRequest::Mutate { mutations, .. } => {
+            mutations.iter().any(|mutation| matches!(mutation, Mutation::Enrollment(_)))
+        }
+        request => matches!(request, IndexRequest::Upload(UploadRequest::BeginPacked { .. })),
+    }
 }
 
 impl FeatureLevel {

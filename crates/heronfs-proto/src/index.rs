@@ -125,6 +125,13 @@ pub enum UploadRequest {
     Hold(HoldId),
     /// Ends a `Hold`. The reply is [`Reply::Done`].
     Release(HoldId),
+    /// Like `Begin`, for [packed](BlobId::is_packed) blobs, each of which may have one chunk. From feature level 3.
+    BeginPacked {
+        /// From 1 to [`MAX_BATCH_LENGTH`].
+        blob_count: u32,
+        /// See `Begin`.
+        nonce: u128,
+    },
 }
 
 /// Identifies an [`UploadRequest::Hold`] among those of one key.

@@ -1,34 +1,30 @@
 //! The live copy count of every chunk of a set of files, from the holders themselves.
 
+mod copy_counter;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
-use futures::future::{Either, join_all, ready};
-use futures::{Stream, StreamExt, TryStreamExt, stream};
-use heronfs_net::ControlPool;
+use futures::channel::mpsc;
+use futures::future::RemoteHandle;
+use futures::{FutureExt, SinkExt, Stream, StreamExt, TryStreamExt, stream};
 use heronfs_proto::admin::COPY_HISTOGRAM_BUCKETS;
-use heronfs_proto::control::{Holder, Request};
+use heronfs_proto::control::Holder;
 use heronfs_proto::index::{Entry, ListedEntry};
 use heronfs_proto::path::RemotePath;
-use heronfs_proto::{BootTime, ChunkBitmap, Contact, MIN_COPIES, PeerId, SegmentHashes, SegmentId};
-use heronfs_routing::EVERY_SEED_RETRY_COUNT;
-use parking_lot::Mutex;
-use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use heronfs_proto::{CHUNKS_PER_SEGMENT, ChunkBitmap, MIN_COPIES, PeerId, SegmentId};
 
-use super::PEER_TIMEOUT;
-use crate::sequence::{list_file_chunks, select_equal_copies};
-use crate::{Client, Error, ErrorKind, Result};
+use self::copy_counter::{ConfirmedCopies, CopyCounter};
+use crate::sequence::{Copies, list_file_chunks};
+use crate::{Client, ErrorKind, Result};
 
-const MAX_CONCURRENT_FILES: usize = 32;
-const MAX_CONCURRENT_SEGMENTS_PER_FILE: usize = 4;
-/// The check of a segment calls its 6 holders at once.
-const CONNECTIONS_PER_FILE: usize = 6 * MAX_CONCURRENT_SEGMENTS_PER_FILE;
-/// Each compared chunk can cost its holder a seek, and it must answer within [`PEER_TIMEOUT`].
-const MAX_COMPARED_CHUNKS_PER_HOLDER: usize = 128;
-/// A peer whose call fails sooner, as with a refused connection, is simply asked each time.
-const MIN_SILENCE: Duration = Duration::from_millis(250);
+/// A batch of files ends at about this many parts of segments, which bounds its memory.
+const PARTS_PER_BATCH: u64 = 1024;
+const MAX_CONCURRENT_BATCHES: usize = 8;
+/// The bound on the files at risk of one batch whose versions are looked up at once.
+const MAX_CONCURRENT_VERSION_QUERIES: usize = 32;
+
+type Batch = Vec<(RemotePath, Entry)>;
 
 /// Element `i` counts the chunks with `i` live copies, and the last also those with more.
 type CopyHistogram = [u64; COPY_HISTOGRAM_BUCKETS];
@@ -93,16 +89,6 @@ fn add_histograms(left: CopyHistogram, right: CopyHistogram) -> CopyHistogram {
     std::array::from_fn(|index| left[index] + right[index])
 }
 
-#[derive(Clone)]
-struct FileChecker {
-    client: Client,
-    is_counted: Arc<dyn Fn(&Holder) -> bool + Send + Sync>,
-    /// The peers that have a probe and have not answered it. They delay the check only once.
-    silent_peers: Arc<Mutex<BTreeSet<Contact>>>,
-    /// One permit for each chunk that a holder may be reading.
-    read_permits: Arc<Mutex<BTreeMap<Contact, Arc<Semaphore>>>>,
-}
-
 impl Client {
     /// Counts the live copies of each chunk of the file `path`, or of every file below it.
     ///
@@ -132,140 +118,109 @@ impl Client {
         is_counted: Arc<dyn Fn(&Holder) -> bool + Send + Sync>,
     ) -> impl Stream<Item = Result<FileHealth>> + Send + Unpin + use<> {
         let (client, root) = (self.clone(), path.clone());
-        let entries = stream::once(async move {
-            let entry = client.stat(&root).await?;
-            Ok::<_, Error>(if entry.is_directory() {
-                Either::Left(client.list(&root, true))
-            } else {
-                Either::Right(stream::iter([Ok(ListedEntry { path: root.path, entry })]))
-            })
+        let checks = stream::once(async move {
+            let counter = CopyCounter::new(client.clone(), is_counted).await;
+            // The listing runs ahead in its own task, because each page needs the previous one.
+            let (mut sender, batches) = mpsc::channel(1);
+            let listing = spawn_task(async move {
+                if let Err(error) = client.list_batches(root, &mut sender).await {
+                    let _ = sender.send(Err(error)).await;
+                }
+            });
+            let checks = batches.map_ok(move |batch| {
+                let _listing = &listing;
+                spawn_task(check_batch(counter.clone(), batch))
+            });
+            checks.try_buffered(MAX_CONCURRENT_BATCHES)
         });
-        let checker = FileChecker {
-            client: self.clone(),
-            is_counted,
-            silent_peers: Arc::default(),
-            read_permits: Arc::default(),
+        Box::pin(checks.flatten().map_ok(|files| stream::iter(files).map(Ok)).try_flatten())
+    }
+
+    /// Sends the file `root`, or every file below it, until `sender` is closed.
+    async fn list_batches(
+        &self,
+        root: RemotePath,
+        sender: &mut mpsc::Sender<Result<Batch>>,
+    ) -> Result<()> {
+        let entry = self.stat(&root).await?;
+        let mut entries = match entry.is_directory() {
+            true => self.list(&root, true).left_stream(),
+            false => {
+                stream::iter([Ok(ListedEntry { path: root.path.clone(), entry })]).right_stream()
+            }
         };
-        let root = path.clone();
-        let files = entries.try_flatten().try_filter(|listed| ready(listed.entry.is_file()));
-        let checks = files.map_ok(move |listed| {
-            checker.clone().check_file(root.with_path(listed.path), listed.entry)
-        });
-        let concurrency = (ControlPool::get_connection_limit() / CONNECTIONS_PER_FILE)
-            .clamp(1, MAX_CONCURRENT_FILES);
-        Box::pin(checks.try_buffered(concurrency).try_filter_map(|file| ready(Ok(file))))
+        let segment_bytes = self.parameters().chunk_size.get_chunk_offset(CHUNKS_PER_SEGMENT);
+        let (mut batch, mut part_count) = (Batch::new(), 0);
+        while let Some(ListedEntry { path, entry }) = entries.try_next().await? {
+            if entry.is_file() {
+                part_count += entry.blobs.len().max(1) as u64 + entry.size / segment_bytes;
+                batch.push((root.with_path(path), entry));
+            }
+            if part_count >= PARTS_PER_BATCH {
+                part_count = 0;
+                if sender.send(Ok(std::mem::take(&mut batch))).await.is_err() {
+                    return Ok(());
+                }
+            }
+        }
+        let _ = sender.send(Ok(batch)).await;
+        Ok(())
     }
 }
 
-impl FileChecker {
-    /// Returns `None` if the version was discarded during the check.
-    async fn check_file(self, path: RemotePath, entry: Entry) -> Result<Option<FileHealth>> {
-        let segments = list_file_chunks(self.client.parameters().chunk_size, &entry);
-        let mut file = FileHealth {
-            path,
-            entry,
-            copy_histogram: Default::default(),
-            holder_ids: BTreeSet::new(),
-        };
-        let mut checks = stream::iter(segments)
-            .map(|(segment_id, copies)| self.check_segment(segment_id, copies.chunks))
-            .buffer_unordered(MAX_CONCURRENT_SEGMENTS_PER_FILE);
-        while let Some((histogram, holder_ids)) = checks.try_next().await? {
-            file.copy_histogram = add_histograms(file.copy_histogram, histogram);
-            file.holder_ids.extend(holder_ids);
-        }
+/// Runs `future` in its own task, until its result is dropped.
+fn spawn_task<T: Send + 'static>(
+    future: impl Future<Output = T> + Send + 'static,
+) -> RemoteHandle<T> {
+    let (task, result) = future.remote_handle();
+    tokio::spawn(task);
+    result
+}
+
+/// Omits the versions that were discarded during the check.
+async fn check_batch(counter: CopyCounter, batch: Batch) -> Result<Vec<FileHealth>> {
+    let (client, chunk_size) = (counter.client(), counter.client().parameters().chunk_size);
+    let chunks = Vec::from_iter(batch.iter().map(|(_, entry)| list_file_chunks(chunk_size, entry)));
+    let mut segments = BTreeMap::<SegmentId, ChunkBitmap>::new();
+    for (segment_id, copies) in chunks.iter().flatten() {
+        *segments.entry(*segment_id).or_default() |= copies.chunks;
+    }
+    let confirmed = counter.count_copies(segments).await?;
+    let files = batch
+        .into_iter()
+        .zip(&chunks)
+        .map(|((path, entry), chunks)| describe_file(path, entry, chunks, &confirmed));
+    let files = stream::iter(Vec::from_iter(files)).map(|file| async move {
         // Copies are also missing if they were reclaimed, or if this client has lost the network.
         if file.is_at_risk() {
             // At the root, the version is found even if the file was renamed.
             let root = RemotePath::from_volume(file.path.volume.clone());
-            match self.client.stat_version(&root, Some(file.entry.version)).await {
+            match client.stat_version(&root, Some(file.entry.version)).await {
                 Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
                 result => result?,
             };
         }
         Ok(Some(file))
-    }
-
-    /// A retry merges several views, so that a stale one hides no holder. Missing copies may be in
-    /// another part of a split ring.
-    async fn check_segment(
-        &self,
-        segment_id: SegmentId,
-        chunks: ChunkBitmap,
-    ) -> Result<(CopyHistogram, Vec<PeerId>)> {
-        let hashes = self.client.get_segment_hashes(segment_id, chunks).await?;
-        let (histogram, holder_ids) = self.count_copies(segment_id, chunks, &hashes, 1).await?;
-        if histogram[..MIN_COPIES.into()].iter().all(|&chunk_count| chunk_count == 0) {
-            return Ok((histogram, holder_ids));
-        }
-        self.count_copies(segment_id, chunks, &hashes, EVERY_SEED_RETRY_COUNT).await
-    }
-
-    async fn count_copies(
-        &self,
-        segment_id: SegmentId,
-        chunks: ChunkBitmap,
-        hashes: &SegmentHashes,
-        retry_count: u32,
-    ) -> Result<(CopyHistogram, Vec<PeerId>)> {
-        let mut holders = self.client.look_up_holders(segment_id, retry_count).await?;
-        holders.retain(|holder| (self.is_counted)(holder));
-        let calls =
-            holders.iter().map(|holder| self.ask_holder(holder.contact, segment_id, hashes));
-        let bitmaps = join_all(calls).await;
-        let mut histogram = CopyHistogram::default();
-        for chunk_id in segment_id.list_chunks(chunks) {
-            let copy_count = bitmaps.iter().filter(|&held| held & chunk_id.bit() != 0).count();
-            histogram[copy_count.min(COPY_HISTOGRAM_BUCKETS - 1)] += 1;
-        }
-        let counted = holders.iter().zip(bitmaps).filter(|(_, held)| held & chunks != 0);
-        Ok((histogram, counted.map(|(holder, _)| holder.contact.peer_id).collect()))
-    }
-
-    async fn ask_holder(
-        &self,
-        holder: Contact,
-        segment_id: SegmentId,
-        hashes: &SegmentHashes,
-    ) -> ChunkBitmap {
-        let create_permits = || Arc::new(Semaphore::new(MAX_COMPARED_CHUNKS_PER_HOLDER));
-        let permits = self.read_permits.lock().entry(holder).or_insert_with(create_permits).clone();
-        let _permits = permits.acquire_many(hashes.get_chunks().count_ones()).await;
-        if self.silent_peers.lock().contains(&holder) {
-            return 0;
-        }
-        let reply = request_copies(&self.client, holder, segment_id, hashes).await;
-        if reply.is_none() && self.silent_peers.lock().insert(holder) {
-            let (client, silent_peers) = (self.client.clone(), Arc::downgrade(&self.silent_peers));
-            tokio::spawn(async move {
-                while silent_peers.strong_count() > 0
-                    && request_copies(&client, holder, segment_id, &Default::default())
-                        .await
-                        .is_none()
-                {}
-                silent_peers.upgrade().map(|peers| peers.lock().remove(&holder))
-            });
-        }
-        reply.unwrap_or(0)
-    }
+    });
+    let files: Result<Vec<_>> = files.buffered(MAX_CONCURRENT_VERSION_QUERIES).try_collect().await;
+    Ok(files?.into_iter().flatten().collect())
 }
 
-/// Returns the chunks that `holder` confirms with the expected `hashes`, or `None` if the call failed
-/// only after a long wait.
-async fn request_copies(
-    client: &Client,
-    holder: Contact,
-    segment_id: SegmentId,
-    hashes: &SegmentHashes,
-) -> Option<ChunkBitmap> {
-    let request =
-        Request::CompareCopies(vec![(segment_id, hashes.compute_digest(ChunkBitmap::MAX))]);
-    let start = BootTime::now();
-    let result =
-        timeout(PEER_TIMEOUT, client.create_call_driver().confirm_copies(holder, request)).await;
-    let response = result.ok().and_then(|result| result.ok());
-    match response.and_then(|response| select_equal_copies(response, |_| Some(hashes))) {
-        Some(bitmaps) => Some(bitmaps.first().copied().unwrap_or(0)),
-        None => (BootTime::now() - start < MIN_SILENCE).then_some(0),
+fn describe_file(
+    path: RemotePath,
+    entry: Entry,
+    chunks: &Copies,
+    confirmed: &ConfirmedCopies,
+) -> FileHealth {
+    let (mut copy_histogram, mut holder_ids) = (CopyHistogram::default(), BTreeSet::new());
+    for (segment_id, copies) in chunks {
+        let holders = || confirmed.get(segment_id).into_iter().flatten();
+        for chunk_id in segment_id.list_chunks(copies.chunks) {
+            let copy_count = holders().filter(|(_, held)| held & chunk_id.bit() != 0).count();
+            copy_histogram[copy_count.min(COPY_HISTOGRAM_BUCKETS - 1)] += 1;
+        }
+        holder_ids
+            .extend(holders().filter(|(_, held)| held & copies.chunks != 0).map(|(id, _)| id));
     }
+    FileHealth { path, entry, copy_histogram, holder_ids }
 }

@@ -150,7 +150,7 @@ pub(super) fn create_locator(client: Client) -> Locator {
     Arc::new(move |segment_id, retry_count| {
         let client = client.clone();
         async move {
-            let holders = client.look_up_holders(segment_id, retry_count).await;
+            let holders = client.look_up_part_holders(segment_id, retry_count).await;
             tracing::debug!(?segment_id, retry_count, is_found = holders.is_ok(), "located");
             holders.unwrap_or_default()
         }

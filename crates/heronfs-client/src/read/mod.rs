@@ -18,9 +18,9 @@ use std::time::Duration;
 use heronfs_cache::CachedExchange;
 use heronfs_exchange::{Exchange, ExchangeConfig, WorkerFactory};
 use heronfs_net::ControlPool;
-use heronfs_proto::BootTime;
 use heronfs_proto::index::{Consistency, Entry, IndexRequest, Query, Reply, VersionId};
 use heronfs_proto::path::RemotePath;
+use heronfs_proto::{BootTime, FeatureLevel};
 
 pub use self::cache::PrivateCache;
 pub use self::file::File;
@@ -87,10 +87,22 @@ impl Client {
     /// linearizable read.
     pub async fn stat_or_open(&self, path: &RemotePath) -> Result<(Entry, Option<File>)> {
         let requested_at = BootTime::now();
-        match self.query(&path.volume, Query::StatOrOpen(path.path.clone())).await? {
+        let query = match self.network().get_feature_level() >= FeatureLevel::LEVEL_3 {
+            true => Query::StatOrOpenAtLevel {
+                path: path.path.clone(),
+                reader_level: FeatureLevel::MAX,
+            },
+            false => Query::StatOrOpen(path.path.clone()),
+        };
+        match self.query(&path.volume, query).await? {
             Reply::Opened(opened) => {
                 let file = File::new(self.clone(), path.clone(), opened, requested_at);
                 Ok((file.entry().clone(), Some(file)))
+            }
+            Reply::Entry(entry) if entry.get_required_reader_level() >= FeatureLevel::LEVEL_3 => {
+                // Its blobs prove that the level is finalized.
+                self.network().raise_feature_level(FeatureLevel::LEVEL_3);
+                Ok((entry, None))
             }
             reply => expect_reply!(reply, Reply::Entry(entry) => (entry, None)),
         }

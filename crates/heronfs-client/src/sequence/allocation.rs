@@ -31,6 +31,11 @@ impl Allocation {
         IndexRequest::Upload(UploadRequest::Begin { blob_count, expected_bytes, nonce })
     }
 
+    /// Like [`Self::build_request`], for packed blobs.
+    pub fn build_pack_request(blob_count: u32, random: &mut impl RngExt) -> IndexRequest {
+        IndexRequest::Upload(UploadRequest::BeginPacked { blob_count, nonce: random.random() })
+    }
+
     /// Returns the blobs in `reply`, the answer to an [`UploadRequest`] sent at `requested_at`.
     pub fn list_from_reply(reply: Reply, requested_at: BootTime) -> Result<Vec<Self>> {
         let (blob_ids, capability, limit_bytes) = match reply {

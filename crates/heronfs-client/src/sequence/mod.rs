@@ -19,6 +19,6 @@ pub use copy_check::{Copies, CopyCheck, SegmentCopies, list_chunks_in_ranges};
 pub(crate) use copy_check::{list_file_chunks, select_equal_copies};
 pub use mutate_call::{MutateCall, MutationResults};
 pub(crate) use spare_blobs::SPARE_LIFETIME;
-pub use spare_blobs::{QUOTA_CHECK_BYTES, VolumeSpares};
+pub use spare_blobs::{MAX_PACKED_BYTES, QUOTA_CHECK_BYTES, VolumeSpares};
 pub use splice::Splice;
 pub(crate) use splice_plan::has_partly_used_blocks;

@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use heronfs_proto::BootTime;
 use heronfs_proto::control::{CallError, Response};
 use heronfs_proto::index::{
     IndexError, IndexRequest, IndexResponse, MAX_SEQUENCE_AGE, Mutation, Outcome, Query, Reply,
     RequestId,
 };
+use heronfs_proto::{BootTime, ChunkId};
 use heronfs_routing::{CallId, CallSet, Group, IndexCall, Output, Procedure, Router, RoutingError};
 
 use super::copy_check::CopyCheck;
@@ -224,7 +224,13 @@ fn select_committed_copies(mut copies: Copies, results: &MutationResults) -> Cop
             _ => &[],
         });
         let blob_ids = BTreeSet::from_iter(blobs.map(|blob| blob.blob_id));
-        copies.retain(|segment_id, _| blob_ids.contains(&segment_id.blob_id));
+        copies.retain(|segment_id, segment| {
+            let chunk_ids = segment_id.list_chunks(segment.chunks);
+            segment.chunks =
+                chunk_ids.filter(|it| blob_ids.contains(&it.blob_id)).map(ChunkId::bit).sum();
+            segment.hashes.retain_chunks(segment.chunks);
+            segment.chunks != 0
+        });
     }
     copies
 }

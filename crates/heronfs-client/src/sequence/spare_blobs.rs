@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use heronfs_proto::index::MAX_BATCH_LENGTH;
+use heronfs_proto::index::{IndexRequest, MAX_BATCH_LENGTH};
 use heronfs_proto::{BlobId, BootTime};
+use rand::RngExt;
 
 use super::Allocation;
 
@@ -12,10 +13,14 @@ pub const QUOTA_CHECK_BYTES: u64 = 16 << 20;
 /// The largest number of blobs in one request. The count doubles from 1 with each request, so a
 /// single write leaves no spare, and a run of small files costs one log entry each, not two.
 const MAX_REFILL_COUNT: u32 = MAX_BATCH_LENGTH as u32;
+/// Each request for packed blobs starts a new pack, so their count grows faster.
+const PACK_REFILL_FACTOR: u32 = 8;
+/// Files of one chunk are packed up to this length. Larger ones gain more from holders of their own.
+pub const MAX_PACKED_BYTES: u64 = 1 << 20;
 /// A spare is used for this long.
 pub(crate) const SPARE_LIFETIME: Duration = Duration::from_secs(30);
 
-/// Unused allocations, and the size of the last request for them.
+/// Unused allocations, either all packed or none, and the size of the last request for them.
 #[derive(Debug, Default)]
 pub struct VolumeSpares {
     allocations: Vec<Allocation>,
@@ -47,10 +52,19 @@ impl VolumeSpares {
         std::mem::take(self).allocations
     }
 
-    /// Returns the number of blobs to request.
-    pub fn begin_refill(&mut self) -> u32 {
-        self.refill_count = (self.refill_count * 2).clamp(1, MAX_REFILL_COUNT);
-        self.refill_count
+    /// Returns whether the next refill follows another, so that the client writes a run of files.
+    pub fn is_in_run(&self) -> bool {
+        self.refill_count > 0
+    }
+
+    /// Returns the request for more blobs, whose nonce is from `random`.
+    pub fn begin_refill(&mut self, is_packed: bool, random: &mut impl RngExt) -> IndexRequest {
+        let factor = if is_packed { PACK_REFILL_FACTOR } else { 2 };
+        self.refill_count = (self.refill_count * factor).clamp(1, MAX_REFILL_COUNT);
+        match is_packed {
+            true => Allocation::build_pack_request(self.refill_count, random),
+            false => Allocation::build_request(self.refill_count, 0, random),
+        }
     }
 
     /// Returns the first of `allocations`, and keeps the others.

@@ -5,69 +5,93 @@ use std::sync::Arc;
 
 use heronfs_proto::index::{IndexRequest, UploadRequest};
 use heronfs_proto::path::Name;
-use heronfs_proto::{BlobId, BootTime};
+use heronfs_proto::{BlobId, BootTime, FeatureLevel};
 use parking_lot::Mutex;
+use tokio::sync::OwnedMutexGuard;
 
 use crate::error::expect_reply;
 use crate::sequence::{Allocation, QUOTA_CHECK_BYTES, SPARE_LIFETIME, VolumeSpares};
 use crate::{Client, Group, Result};
 
-/// The unused blobs of each volume. The asynchronous lock makes concurrent writes share a refill.
+type SharedSpares = Arc<tokio::sync::Mutex<VolumeSpares>>;
+
+/// The unused blobs of each volume, by whether they are packed. The asynchronous lock makes concurrent
+/// writes share a refill.
 #[derive(Default)]
-pub(super) struct SpareBlobs(Mutex<BTreeMap<Name, Arc<tokio::sync::Mutex<VolumeSpares>>>>);
+pub(super) struct SpareBlobs {
+    volumes: Mutex<BTreeMap<(Name, bool), SharedSpares>>,
+}
 
 impl SpareBlobs {
-    fn get_volume(&self, volume: &Name) -> Arc<tokio::sync::Mutex<VolumeSpares>> {
-        let mut volumes = self.0.lock();
+    fn get_volume(&self, volume: &Name, is_packed: bool) -> SharedSpares {
+        let mut volumes = self.volumes.lock();
         let now = BootTime::now();
         volumes.retain(|_, spares| {
             Arc::strong_count(spares) > 1
                 || spares.try_lock().is_ok_and(|spares| !spares.is_expired(now))
         });
-        volumes.entry(volume.clone()).or_default().clone()
+        volumes.entry((volume.clone(), is_packed)).or_default().clone()
     }
 
-    /// Returns the blob that the next upload to `volume` will probably get.
-    pub(super) fn get_next_blob_id(&self, volume: &Name) -> Option<BlobId> {
-        self.0.lock().get(volume)?.try_lock().ok()?.get_next_blob_id()
+    /// Returns the blob that the next upload to `volume` will probably get, if it `is_packed` or not.
+    pub(super) fn get_next_blob_id(&self, volume: &Name, is_packed: bool) -> Option<BlobId> {
+        self.volumes.lock().get(&(volume.clone(), is_packed))?.try_lock().ok()?.get_next_blob_id()
     }
 }
 
 impl Client {
-    /// Returns a pending blob of `volume`. `expected_bytes` is its length if known, else 0.
+    /// Returns a pending blob of `volume`. `expected_bytes` is its length if known, else 0. If it
+    /// `is_small`, the blob may be packed, and must then get only one chunk.
     pub(super) async fn allocate_blob(
         &self,
         volume: &Name,
         expected_bytes: u64,
     ) -> Result<Allocation> {
+        let is_small = false;
         let allocation = if expected_bytes >= QUOTA_CHECK_BYTES {
-            self.begin_uploads(volume, 1, expected_bytes).await?.pop()
+            let request = Allocation::build_request(1, expected_bytes, &mut rand::rng());
+            self.begin_uploads(volume, request).await?.pop()
         } else {
-            self.take_spare_blob(volume).await?
+            self.take_spare_blob(volume, is_small).await?
         };
         expect_reply!(allocation, Some(allocation) => allocation)
     }
 
-    async fn take_spare_blob(&self, volume: &Name) -> Result<Option<Allocation>> {
-        let shared_spares = self.write_state().spare_blobs.get_volume(volume);
+    async fn take_spare_blob(&self, volume: &Name, is_small: bool) -> Result<Option<Allocation>> {
+        let can_pack = || is_small && self.network().get_feature_level() >= FeatureLevel::LEVEL_3;
         let waiting_since = BootTime::now();
-        let mut spares = shared_spares.lock().await;
+        let (mut spares, is_packed) = loop {
+            let is_packed = can_pack();
+            let spares =
+                self.write_state().spare_blobs.get_volume(volume, is_packed).lock_owned().await;
+            if is_packed == can_pack() {
+                break (spares, is_packed);
+            }
+        };
         if let Some(allocation) = spares.take_allocation(BootTime::now()) {
             return Ok(Some(allocation));
+        }
+        if is_small && !is_packed && spares.is_in_run() {
+            // No write waits for the root index, which has the feature level.
+            let client = self.clone();
+            tokio::spawn(async move { client.can_record_intent().await });
         }
         // The wait for the lock counts, so writes behind a failing refill all end on time.
         let client =
             self.with_timeout(self.timeout().saturating_sub(BootTime::now() - waiting_since));
-        let allocations = client.begin_uploads(volume, spares.begin_refill(), 0).await?;
+        let request = spares.begin_refill(is_packed, &mut rand::rng());
+        let allocations = client.begin_uploads(volume, request).await?;
         let has_spares = allocations.len() > 1;
         let allocation = spares.finish_refill(BootTime::now(), allocations);
         if has_spares {
-            tokio::spawn(self.clone().abandon_when_expired(shared_spares.clone()));
+            tokio::spawn(
+                self.clone().abandon_when_expired(OwnedMutexGuard::mutex(&spares).clone()),
+            );
         }
         Ok(allocation)
     }
 
-    async fn abandon_when_expired(self, spares: Arc<tokio::sync::Mutex<VolumeSpares>>) {
+    async fn abandon_when_expired(self, spares: SharedSpares) {
         tokio::time::sleep(SPARE_LIFETIME).await;
         let spares = spares.lock().await;
         if spares.is_expired(BootTime::now()) {
@@ -77,12 +101,15 @@ impl Client {
 
     /// Releases the spares of `volume`. As pending uploads they would prevent its deletion.
     pub(crate) async fn abandon_spare_blobs(&self, volume: &Name) {
-        self.abandon_spares(self.write_state().spare_blobs.get_volume(volume).lock().await).await;
+        for is_packed in [false, true] {
+            let spares = self.write_state().spare_blobs.get_volume(volume, is_packed);
+            self.abandon_spares(spares.lock().await).await;
+        }
     }
 
     /// Releases the spares of every volume in the background.
     pub(crate) fn spawn_spare_release(&self) {
-        for spares in self.write_state().spare_blobs.0.lock().values() {
+        for spares in self.write_state().spare_blobs.volumes.lock().values() {
             let (client, spares) = (self.clone(), spares.clone());
             self.spawn_cleanup(async move { client.abandon_spares(spares.lock().await).await });
         }
@@ -96,14 +123,8 @@ impl Client {
         }
     }
 
-    async fn begin_uploads(
-        &self,
-        volume: &Name,
-        blob_count: u32,
-        expected_bytes: u64,
-    ) -> Result<Vec<Allocation>> {
+    async fn begin_uploads(&self, volume: &Name, request: IndexRequest) -> Result<Vec<Allocation>> {
         let requested_at = BootTime::now();
-        let request = Allocation::build_request(blob_count, expected_bytes, &mut rand::rng());
         let reply = self.call_index(volume, request).await?;
         Allocation::list_from_reply(reply, requested_at)
     }

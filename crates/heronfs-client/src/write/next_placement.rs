@@ -22,7 +22,9 @@ pub(super) struct NextPlacement {
 impl Client {
     /// Starts to look up the placement of the next spare blob of `volume`, if there is one.
     pub(super) fn prefetch_placement(&self, volume: &Name) {
-        let Some(blob_id) = self.write_state().spare_blobs.get_next_blob_id(volume) else { return };
+        let Some(blob_id) = self.write_state().spare_blobs.get_next_blob_id(volume, false) else {
+            return;
+        };
         let placement =
             NextPlacement { blob_id, requested_at: BootTime::now(), candidates: Vec::new() };
         let mut next_placement = self.write_state().next_placement.lock();

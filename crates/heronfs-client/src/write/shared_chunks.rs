@@ -76,21 +76,25 @@ impl Client {
         Some(splice)
     }
 
-    /// Returns the index's hashes of `chunks`, or none if their blob is not live.
+    /// Returns the index's hashes of `chunks`, without those whose blob is not live.
     pub(crate) async fn get_segment_hashes(
         &self,
         segment_id: SegmentId,
         chunks: ChunkBitmap,
     ) -> Result<SegmentHashes> {
-        let (blob_id, start) = (segment_id.blob_id, segment_id.index * CHUNKS_PER_SEGMENT);
-        let query =
-            Query::GetChunkHashes { blob_id, chunk_range: start..start + CHUNKS_PER_SEGMENT };
-        let page = match self.query(blob_id.volume_id, query).await {
-            Err(Error::Index(IndexError::NoSuchBlob(_))) => return Ok(SegmentHashes::default()),
-            reply => expect_reply!(reply?, Reply::ChunkHashes(page) => page)?,
-        };
-        let hashes = segment_id.list_chunks(ChunkBitmap::MAX).zip(page.hashes);
-        Ok(hashes.filter(|(chunk_id, _)| chunk_id.bit() & chunks != 0).collect())
+        let mut hashes = SegmentHashes::default();
+        for part_id in segment_id.list_parts(chunks) {
+            let (blob_id, start) = (part_id.blob_id, part_id.index * CHUNKS_PER_SEGMENT);
+            let query =
+                Query::GetChunkHashes { blob_id, chunk_range: start..start + CHUNKS_PER_SEGMENT };
+            let page = match self.query(blob_id.volume_id, query).await {
+                Err(Error::Index(IndexError::NoSuchBlob(_))) => continue,
+                reply => expect_reply!(reply?, Reply::ChunkHashes(page) => page)?,
+            };
+            hashes.extend(segment_id.list_chunks(part_id.locate_part().1).zip(page.hashes));
+        }
+        hashes.retain_chunks(chunks);
+        Ok(hashes)
     }
 
     /// Looks up the holders of each segment of `copies`, and the hashes to compare.

@@ -28,7 +28,10 @@ impl PeerCore {
             return self.outputs.push_back(PeerOutput::Reply(token, Response::Failed(cause)));
         }
         let copies = Vec::from_iter(segments.map(|(segment_id, expected)| {
-            let chunks = self.get_counted_chunks(segment_id);
+            // Each chunk costs a system call, and the caller asks only about its own files of a pack.
+            let asked = expected.filter(|it| it.chunks != 0 && segment_id.blob_id.is_packed());
+            let chunks = self.get_counted_chunks(segment_id)
+                & asked.map_or(ChunkBitmap::MAX, |it| it.chunks);
             CheckedCopies { segment_id, chunks, expected, hashes: Default::default() }
         }));
         if copies.iter().all(|it| it.chunks == 0) {

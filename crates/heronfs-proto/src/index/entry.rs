@@ -186,10 +186,10 @@ impl Entry {
     }
 
     /// Returns the feature level that a client must support to read the content. An earlier one would
-    /// skip the fields that describe the blobs, and return wrong bytes.
+    /// skip the fields that describe the blobs, and return wrong bytes or find no holder.
     pub fn get_required_reader_level(&self) -> FeatureLevel {
-        let is_striped = self.blobs.iter().any(|blob| blob.striping.is_striped());
-        if is_striped { FeatureLevel::LEVEL_3 } else { FeatureLevel::LEVEL_2 }
+        let is_new = |blob: &BlobExtent| blob.striping.is_striped() || blob.blob_id.is_packed();
+        if self.blobs.iter().any(is_new) { FeatureLevel::LEVEL_3 } else { FeatureLevel::LEVEL_2 }
     }
 
     /// Returns whether this is a directory.

@@ -103,13 +103,16 @@ pub enum Query {
     /// `NodeIds`: the nodes from `first` to `last` of up to [`super::MAX_PAGE_LENGTH`] locks, without the
     /// locks of `session_id`.
     ListLockedNodes { first: NodeId, last: NodeId, session_id: Option<LockSessionId> },
-    /// `SegmentHashes`, for at most 128 segments. Peers and administrators only.
+    /// `SegmentHashes`, for at most 128 [parts](SegmentId::list_parts) of segments. Users may ask from
+    /// feature level 3.
     GetSegmentHashes(Vec<SegmentId>),
     /// `Renames` in the whole volume after `since`, by their time. From feature level 3.
     ListRenames { since: UnixTime, start_after: Option<VersionCursor>, limit: u32 },
 
     /// Root group: `Enrollment`.
     Enrollment(crate::enrollment::EnrollmentQuery),
+    /// `StatOrOpen` of a client that supports `reader_level`. From feature level 3.
+    StatOrOpenAtLevel { path: VolumePath, reader_level: FeatureLevel },
 }
 
 impl Query {

@@ -99,27 +99,23 @@ impl ClientIo {
 
     async fn allocate_blob(&self, volume: &Name, expected_bytes: u64) -> Result<Allocation> {
         if expected_bytes >= QUOTA_CHECK_BYTES {
-            return Ok(self.begin_uploads(volume, 1, expected_bytes).await?.remove(0));
+            let request = Allocation::build_request(1, expected_bytes, &mut self.create_random());
+            return Ok(self.begin_uploads(volume, request).await?.remove(0));
         }
         let mut spares = self.spare_blobs.borrow_mut().remove(volume).unwrap_or_default();
         let mut allocation = spares.take_allocation(self.now());
         if allocation.is_none() {
-            let allocations = self.begin_uploads(volume, spares.begin_refill(), 0).await?;
+            let allocations = self
+                .begin_uploads(volume, spares.begin_refill(false, &mut self.create_random()))
+                .await?;
             allocation = spares.finish_refill(self.now(), allocations);
         }
         self.spare_blobs.borrow_mut().insert(volume.clone(), spares);
         Ok(allocation.expect("Begin returns a blob"))
     }
 
-    async fn begin_uploads(
-        &self,
-        volume: &Name,
-        blob_count: u32,
-        expected_bytes: u64,
-    ) -> Result<Vec<Allocation>> {
+    async fn begin_uploads(&self, volume: &Name, request: IndexRequest) -> Result<Vec<Allocation>> {
         let requested_at = self.now();
-        let request =
-            Allocation::build_request(blob_count, expected_bytes, &mut self.create_random());
         let reply = self.call_index(volume, request).await?;
         let allocations = Allocation::list_from_reply(reply, requested_at)?;
         allocations.iter().for_each(|it| self.history.record_allocation(it.blob_id));

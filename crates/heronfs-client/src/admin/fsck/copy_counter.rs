@@ -1,0 +1,218 @@
+//! Asks the holders of many segments which chunks they store with the hashes of the index.
+//!
+//! Segments that are adjacent on the ring have common holders, so each group of them takes one query
+//! of the index, and one call to each holder.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join_all, try_join_all};
+use heronfs_net::ControlPool;
+use heronfs_proto::control::{Holder, Request};
+use heronfs_proto::index::{Query, Reply};
+use heronfs_proto::{
+    BootTime, ChunkBitmap, Contact, MAX_COPIES, MIN_COPIES, PeerId, SegmentHashes, SegmentId,
+};
+use heronfs_routing::EVERY_SEED_RETRY_COUNT;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+use crate::admin::PEER_TIMEOUT;
+use crate::error::expect_reply;
+use crate::sequence::select_equal_copies;
+use crate::{Client, Result};
+
+/// Each compared chunk can cost its holder a seek, and it must answer within [`PEER_TIMEOUT`]. The
+/// index also gives the hashes of at most this many blobs at once.
+const MAX_CHUNKS_PER_GROUP: u32 = 128;
+/// The bound on the segments whose holders are looked up or asked at once.
+const MAX_CONCURRENT_SEGMENTS: usize = 256;
+/// A peer whose call fails sooner, as with a refused connection, is simply asked each time.
+const MIN_SILENCE: Duration = Duration::from_millis(250);
+
+/// The chunks that each holder of each segment has confirmed.
+pub(super) type ConfirmedCopies = BTreeMap<SegmentId, Vec<(PeerId, ChunkBitmap)>>;
+
+#[derive(Clone)]
+pub(super) struct CopyCounter(Arc<SharedState>);
+
+struct SharedState {
+    client: Client,
+    is_counted: Arc<dyn Fn(&Holder) -> bool + Send + Sync>,
+    /// Every voter answers [`Query::GetSegmentHashes`].
+    can_batch_queries: bool,
+    /// The limit on open files can allow fewer than [`MAX_CONCURRENT_SEGMENTS`].
+    max_segment_count: usize,
+    segment_permits: Semaphore,
+    /// The peers that have a probe and have not answered it. They delay the check only once.
+    silent_peers: Mutex<BTreeSet<Contact>>,
+    /// One permit for each chunk that a holder may be reading.
+    read_permits: Mutex<BTreeMap<Contact, Arc<Semaphore>>>,
+}
+
+impl CopyCounter {
+    pub async fn new(
+        client: Client,
+        is_counted: Arc<dyn Fn(&Holder) -> bool + Send + Sync>,
+    ) -> Self {
+        let max_segment_count = (ControlPool::get_connection_limit() / usize::from(MAX_COPIES))
+            .clamp(1, MAX_CONCURRENT_SEGMENTS);
+        Self(Arc::new(SharedState {
+            can_batch_queries: client.can_record_intent().await,
+            client,
+            is_counted,
+            max_segment_count,
+            segment_permits: Semaphore::new(max_segment_count),
+            silent_peers: Mutex::default(),
+            read_permits: Mutex::default(),
+        }))
+    }
+
+    pub fn client(&self) -> &Client {
+        &self.0.client
+    }
+
+    /// Returns the copies of the chunks of `segments`, which are of one volume.
+    pub async fn count_copies(
+        &self,
+        segments: BTreeMap<SegmentId, ChunkBitmap>,
+    ) -> Result<ConfirmedCopies> {
+        let mut segments = Vec::from_iter(segments);
+        segments.sort_by_cached_key(|(segment_id, _)| segment_id.ring_key());
+        let (mut groups, mut chunk_count) = (Vec::<Vec<_>>::new(), 0);
+        for (segment_id, chunks) in segments {
+            chunk_count += chunks.count_ones();
+            match groups.last_mut().filter(|it| it.len() < self.0.max_segment_count) {
+                Some(group) if chunk_count <= MAX_CHUNKS_PER_GROUP => {
+                    group.push((segment_id, chunks))
+                }
+                _ => {
+                    groups.push(vec![(segment_id, chunks)]);
+                    chunk_count = chunks.count_ones();
+                }
+            }
+        }
+        let results = try_join_all(groups.into_iter().map(|group| self.check_group(group))).await?;
+        Ok(results.into_iter().flatten().collect())
+    }
+
+    /// A retry merges several views, so that a stale one hides no holder. Missing copies may be in
+    /// another part of a split ring.
+    async fn check_group(&self, group: Vec<(SegmentId, ChunkBitmap)>) -> Result<ConfirmedCopies> {
+        let _permits = self.0.segment_permits.acquire_many(group.len() as u32).await;
+        let mut hashes = self.fetch_hashes(&group).await?;
+        let mut copies = self.ask_holders(&hashes, 1).await?;
+        for (segment_id, chunks) in group {
+            let holders = || copies.get(&segment_id).into_iter().flatten();
+            let count_copies = |bit| holders().filter(|(_, held)| held & bit != 0).count();
+            if segment_id.list_chunks(chunks).all(|it| count_copies(it.bit()) >= MIN_COPIES.into())
+            {
+                hashes.remove(&segment_id);
+            } else {
+                copies.remove(&segment_id);
+            }
+        }
+        copies.append(&mut self.ask_holders(&hashes, EVERY_SEED_RETRY_COUNT).await?);
+        Ok(copies)
+    }
+
+    /// Returns the index's hashes for each segment of `group`, without those of dead blobs.
+    async fn fetch_hashes(
+        &self,
+        group: &[(SegmentId, ChunkBitmap)],
+    ) -> Result<BTreeMap<SegmentId, SegmentHashes>> {
+        let client = self.client();
+        if !self.0.can_batch_queries {
+            let queries = group.iter().map(|&(id, chunks)| client.get_segment_hashes(id, chunks));
+            return Ok(group.iter().map(|(id, _)| *id).zip(try_join_all(queries).await?).collect());
+        }
+        let parts = Vec::from_iter(group.iter().flat_map(|&(id, chunks)| id.list_parts(chunks)));
+        let reply = client
+            .query(parts[0].blob_id.volume_id, Query::GetSegmentHashes(parts.clone()))
+            .await?;
+        let mut segments = BTreeMap::<_, SegmentHashes>::new();
+        for (part_id, (_, hashes)) in
+            parts.iter().zip(expect_reply!(reply, Reply::SegmentHashes(it) => it)?)
+        {
+            let (segment_id, chunks) = part_id.locate_part();
+            segments
+                .entry(segment_id)
+                .or_default()
+                .extend(segment_id.list_chunks(chunks).zip(hashes));
+        }
+        for &(segment_id, chunks) in group {
+            segments.entry(segment_id).or_default().retain_chunks(chunks);
+        }
+        Ok(segments)
+    }
+
+    async fn ask_holders(
+        &self,
+        hashes: &BTreeMap<SegmentId, SegmentHashes>,
+        retry_count: u32,
+    ) -> Result<ConfirmedCopies> {
+        let lookups = hashes.keys().map(|&id| self.client().look_up_holders(id, retry_count));
+        let mut questions = BTreeMap::<Contact, Vec<_>>::new();
+        for ((&segment_id, hashes), holders) in hashes.iter().zip(try_join_all(lookups).await?) {
+            for holder in holders.iter().filter(|holder| (self.0.is_counted)(holder)) {
+                questions.entry(holder.contact).or_default().push((segment_id, hashes));
+            }
+        }
+        let calls = questions.iter().map(|(&holder, segments)| self.ask_holder(holder, segments));
+        let mut copies = ConfirmedCopies::new();
+        for ((holder, segments), bitmaps) in questions.iter().zip(join_all(calls).await) {
+            for ((segment_id, _), held) in segments.iter().zip(bitmaps) {
+                copies.entry(*segment_id).or_default().push((holder.peer_id, held));
+            }
+        }
+        Ok(copies)
+    }
+
+    /// Returns the confirmed chunks of each of `segments`, or nothing after a failure.
+    async fn ask_holder(
+        &self,
+        holder: Contact,
+        segments: &[(SegmentId, &SegmentHashes)],
+    ) -> Vec<ChunkBitmap> {
+        let create_permits = || Arc::new(Semaphore::new(MAX_CHUNKS_PER_GROUP as usize));
+        let permits =
+            self.0.read_permits.lock().entry(holder).or_insert_with(create_permits).clone();
+        let chunk_count = segments.iter().map(|(_, it)| it.get_chunks().count_ones()).sum();
+        let _permits = permits.acquire_many(chunk_count).await;
+        if self.0.silent_peers.lock().contains(&holder) {
+            return Vec::new();
+        }
+        let reply = request_copies(self.client(), holder, segments).await;
+        if reply.is_none() && self.0.silent_peers.lock().insert(holder) {
+            let (client, state) = (self.client().clone(), Arc::downgrade(&self.0));
+            tokio::spawn(async move {
+                while state.strong_count() > 0
+                    && request_copies(&client, holder, &[]).await.is_none()
+                {}
+                state.upgrade().map(|state| state.silent_peers.lock().remove(&holder))
+            });
+        }
+        reply.unwrap_or_default()
+    }
+}
+
+/// Returns the chunks that `holder` confirms with the expected hashes of `segments`, or `None` if the
+/// call failed only after a long wait.
+async fn request_copies(
+    client: &Client,
+    holder: Contact,
+    segments: &[(SegmentId, &SegmentHashes)],
+) -> Option<Vec<ChunkBitmap>> {
+    let digests =
+        segments.iter().map(|(id, hashes)| (*id, hashes.compute_digest(ChunkBitmap::MAX)));
+    let request = Request::CompareCopies(digests.collect());
+    let start = BootTime::now();
+    let result =
+        timeout(PEER_TIMEOUT, client.create_call_driver().confirm_copies(holder, request)).await;
+    let response = result.ok().and_then(|result| result.ok());
+    let get_hashes = |index: usize| segments.get(index).map(|(_, hashes)| *hashes);
+    let bitmaps = response.and_then(|response| select_equal_copies(response, get_hashes));
+    bitmaps.or((BootTime::now() - start < MIN_SILENCE).then(Vec::new))
+}
