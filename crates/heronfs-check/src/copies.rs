@@ -53,8 +53,7 @@ impl CopyTable {
     /// Returns the number of peers that store `chunk_id`.
     pub fn count_copies(&self, chunk_id: ChunkId) -> usize {
         let bitmaps = self.0.get(&chunk_id.segment_id()).into_iter().flat_map(BTreeMap::values);
-        count_segment_copies(bitmaps.copied())[(chunk_id.index % CHUNKS_PER_SEGMENT) as usize]
-            .into()
+        count_segment_copies(bitmaps.copied())[chunk_id.bit().trailing_zeros() as usize].into()
     }
 
     /// Returns the histogram of `chunk_ids`, including those without a copy.

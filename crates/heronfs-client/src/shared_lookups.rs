@@ -6,9 +6,10 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use heronfs_proto::control::{Answer, Holder, Subject};
-use heronfs_proto::{BootTime, ChunkBitmap, MIN_COPIES, SegmentId};
+use heronfs_proto::{BootTime, MIN_COPIES, SegmentId};
 use parking_lot::Mutex;
 
+use crate::sequence::select_part_holders;
 use crate::{Client, Result};
 
 /// An older answer is not used, because peers may have failed or filled up since.
@@ -53,26 +54,16 @@ impl Client {
         part_id: SegmentId,
         retry_count: u32,
     ) -> Result<Vec<Holder>> {
-        let (segment_id, chunks) = part_id.locate_part();
+        let (segment_id, _) = part_id.locate_part();
         if part_id.blob_id.is_packed()
             && retry_count == 0
             && let Some(Answer::Holders(holders)) = self.share_lookup(Subject::Holders(segment_id)).await
-            && let holders = select_part(holders, chunks)
+            && let holders = select_part_holders(part_id, holders)
             // With fewer, the file may be newer than the answer.
             && holders.len() >= MIN_COPIES.into()
         {
             return Ok(holders);
         }
-        Ok(select_part(self.look_up_holders(segment_id, retry_count).await?, chunks))
+        Ok(select_part_holders(part_id, self.look_up_holders(segment_id, retry_count).await?))
     }
-}
-
-/// Returns the `holders` with bitmaps that start at the first of `chunks`. One that has only other
-/// chunks of the pack is omitted.
-fn select_part(mut holders: Vec<Holder>, chunks: ChunkBitmap) -> Vec<Holder> {
-    holders.retain_mut(|holder| {
-        holder.held = (holder.held & chunks) >> chunks.trailing_zeros();
-        holder.held != 0
-    });
-    holders
 }

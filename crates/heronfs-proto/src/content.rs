@@ -28,6 +28,11 @@ impl SegmentHashes {
         self.0.keys().sum()
     }
 
+    /// Adds the hashes of `other`, which is of the same segment.
+    pub fn merge(&mut self, other: &Self) {
+        self.0.extend(&other.0);
+    }
+
     /// Removes the hashes of all chunks except `chunks`.
     pub fn retain_chunks(&mut self, chunks: ChunkBitmap) {
         self.0.retain(|bit, _| bit & chunks != 0);

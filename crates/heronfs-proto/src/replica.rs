@@ -69,7 +69,9 @@ impl ReplicaBody {
     /// Returns whether the message has [`ReplicaMessage::epochs`]: it is a digest, or has a dead flag.
     pub fn carries_epochs(&self) -> bool {
         match self {
-            Self::Update(update) => update.segments.iter().any(|(_, state)| state.flags.is_dead),
+            Self::Update(update) => {
+                update.segments.iter().any(|(_, state)| state.get_dead_chunks() != 0)
+            }
             body => matches!(body, Self::Digest(_)),
         }
     }
@@ -120,6 +122,16 @@ pub struct SegmentState {
     pub pulling: ChunkBitmap,
     /// The other facts.
     pub flags: SegmentFlags,
+    /// The chunks of a pack of which [`SegmentFlags::is_dead`] would be true. From feature level 3.
+    #[serde(default)]
+    pub dead_chunks: ChunkBitmap,
+}
+
+impl SegmentState {
+    /// Returns the chunks that the index has declared dead to the peer.
+    pub fn get_dead_chunks(self) -> ChunkBitmap {
+        if self.flags.is_dead { ChunkBitmap::MAX } else { self.dead_chunks }
+    }
 }
 
 /// The boolean fields of a [`SegmentState`].

@@ -14,8 +14,8 @@ pub(crate) enum ReadPurpose {
     Witness(Contact, WitnessRequest),
     /// The local drop with this nonce, whose witnesses must have the same content.
     Drop(u64),
-    /// The comparison with these hashes of the index.
-    Comparison(SegmentHashes),
+    /// The comparison with these hashes, which are all that the index has for these chunks.
+    Comparison(SegmentHashes, ChunkBitmap),
 }
 
 #[derive(Debug, Default)]
@@ -60,7 +60,7 @@ impl ReplicaControl {
         let reads = &mut self.reads;
         let read = ChunkRead { id: ReadId(reads.next_id), segment_id, chunks, chunks_to_verify };
         reads.next_id += 1;
-        reads.comparison_count += usize::from(matches!(purpose, ReadPurpose::Comparison(_)));
+        reads.comparison_count += usize::from(matches!(purpose, ReadPurpose::Comparison(..)));
         reads.pending.insert(read.id, (read, purpose));
         self.outbox.push(ReplicaOutput::ReadChunks(read));
     }
@@ -74,9 +74,9 @@ impl ReplicaControl {
                 self.send_witness_reply(view, contact, request, verified, &result.hashes);
             }
             ReadPurpose::Drop(nonce) => self.set_marked_hashes(now, nonce, result.hashes),
-            ReadPurpose::Comparison(expected) => {
+            ReadPurpose::Comparison(expected, live) => {
                 self.reads.comparison_count -= 1;
-                self.finish_comparison(read.segment_id, &result.hashes, &expected);
+                self.finish_comparison(read.segment_id, &result.hashes, &expected, live);
             }
         }
     }

@@ -11,6 +11,9 @@ use crate::chunk_reads::ReadPurpose;
 use crate::stored_metadata::Marker;
 use crate::{DeleteReason, ReplicaControl};
 
+/// The status of a blob, and the hashes of its part of a segment if it is live.
+type HashRecord = (BlobStatus, Vec<Hash>);
+
 impl ReplicaControl {
     /// Compares the local chunks of a segment in the next round, if there are any.
     pub(crate) fn request_comparison(&mut self, segment_id: SegmentId) {
@@ -34,33 +37,49 @@ impl ReplicaControl {
         }
     }
 
-    /// Applies the index's `record` of a segment, which is `None` without a usable answer.
+    /// Applies the index's `records` of the blobs of a segment, each with that blob's chunks. A record
+    /// is `None` without a usable answer.
     pub(crate) fn apply_hashes(
         &mut self,
         segment_id: SegmentId,
-        record: Option<(BlobStatus, Vec<Hash>)>,
+        records: Vec<(ChunkBitmap, Option<HashRecord>)>,
     ) {
-        let chunks = self.get_stored_chunks(segment_id);
-        match record {
-            _ if chunks == 0 => {}
-            None | Some((BlobStatus::Pending, _)) => self.checks.retry_hashes(segment_id),
-            Some((BlobStatus::Live, hashes)) => {
-                let expected = segment_id.list_chunks(ChunkBitmap::MAX).zip(hashes).collect();
-                return self.start_read(segment_id, chunks, 0, ReadPurpose::Comparison(expected));
+        let stored = self.get_stored_chunks(segment_id);
+        let (mut expected, mut live, mut unasked) = (SegmentHashes::default(), 0, stored);
+        for (chunks, record) in records.into_iter().filter(|(chunks, _)| chunks & stored != 0) {
+            unasked &= !chunks;
+            match record {
+                None | Some((BlobStatus::Pending, _)) => self.checks.retry_hashes(segment_id),
+                Some((BlobStatus::Live, hashes)) => {
+                    expected.extend(segment_id.list_chunks(chunks).zip(hashes));
+                    live |= chunks;
+                }
+                // Only a status request is answered from a state that is on enough peers.
+                Some((BlobStatus::Dead, _)) => self.checks.request_status(segment_id),
+                Some((BlobStatus::Unknown, _)) => {}
             }
-            // Only a status request is answered from a state that is on enough peers.
-            Some((BlobStatus::Dead, _)) => self.checks.request_status(segment_id),
-            Some((BlobStatus::Unknown, _)) => {}
         }
-        self.end_comparison(segment_id);
+        if unasked != 0 {
+            self.checks.retry_hashes(segment_id);
+        }
+        match live {
+            0 => self.end_comparison(segment_id),
+            _ => self.start_read(
+                segment_id,
+                stored & live,
+                0,
+                ReadPurpose::Comparison(expected, live),
+            ),
+        }
     }
 
-    /// Deletes the chunks whose `actual` hash differs from the `expected` one.
+    /// Deletes the chunks whose `actual` hash differs from the `expected` one, which covers `live`.
     pub(crate) fn finish_comparison(
         &mut self,
         segment_id: SegmentId,
         actual: &SegmentHashes,
         expected: &SegmentHashes,
+        live: ChunkBitmap,
     ) {
         let mismatches = actual.select_mismatches(expected);
         if let Some(index) = self.table.find(segment_id).filter(|_| mismatches != 0) {
@@ -71,7 +90,7 @@ impl ReplicaControl {
                 self.outbox.send(link.peer.contact, ReplicaBody::ReportMismatch(segment_id));
             }
         }
-        if self.get_stored_chunks(segment_id) & !actual.get_chunks() != 0 {
+        if self.get_stored_chunks(segment_id) & live & !actual.get_chunks() != 0 {
             self.checks.retry_hashes(segment_id);
         }
         self.end_comparison(segment_id);

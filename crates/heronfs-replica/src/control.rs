@@ -304,9 +304,9 @@ impl ReplicaControl {
     pub fn begin_upload(&mut self, now: BootTime, view: &View, chunk_id: ChunkId) -> bool {
         let index = self.table.find_or_insert(chunk_id.segment_id());
         let activity = self.table[index].activity_mut();
-        let is_dead = activity.dead_notice_deadline.is_some();
+        let dead = activity.dead_notices.get_chunks();
         let blocked = activity.marked | activity.deleting | activity.invalidated;
-        let is_accepted = !is_dead && blocked & chunk_id.bit() == 0;
+        let is_accepted = (dead | blocked) & chunk_id.bit() == 0;
         if is_accepted {
             activity.uploads.push(chunk_id.bit());
         }

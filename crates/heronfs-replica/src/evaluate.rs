@@ -26,7 +26,7 @@ impl ReplicaControl {
     pub(crate) fn evaluate_segment(&mut self, now: BootTime, view: &View, index: SegmentIndex) {
         let mut schedule = Schedule::default();
         self.reclaim_segment(now, view, index, &mut schedule.deadline);
-        let pull_plan = if self.table[index].is_dead {
+        let pull_plan = if self.table[index].is_dead() {
             self.suspend_decisions(index);
             PullPlan::default()
         } else {
@@ -140,7 +140,9 @@ impl ReplicaControl {
             return PullPlan::default();
         }
         let known = segment.records.iter().fold(0, |known, record| known | record.held);
-        plan.claimed &= known & !segment.get_stored_chunks() & !segment.activity().deleting;
+        let excluded =
+            segment.get_stored_chunks() | segment.activity().deleting | segment.dead_chunks;
+        plan.claimed &= known & !excluded;
         plan
     }
 
@@ -172,7 +174,6 @@ impl ReplicaControl {
         let endangered = segment.held & census.select_below(MIN_COPIES);
         let swarm = view.get_swarm(segment.key);
         endangered != 0
-            && !segment.is_dead
             && !view.local().unreachable
             && view.list_neighbors().any(|peer| {
                 PeerClass::from(&**peer) < PeerClass::Full
@@ -202,7 +203,8 @@ impl ReplicaControl {
             return SegmentState::default();
         }
         let activity = segment.activity();
-        if activity.dead_notice_deadline.is_some() {
+        let dead_chunks = activity.dead_notices.get_chunks();
+        if dead_chunks == ChunkBitmap::MAX {
             return SegmentState {
                 flags: SegmentFlags { is_dead: true, ..SegmentFlags::default() },
                 ..SegmentState::default()
@@ -227,7 +229,7 @@ impl ReplicaControl {
         };
         let pulling =
             (activity.pull.plan.claimed | activity.get_uploading_chunks()) & !segment.held;
-        SegmentState { held: segment.held, pulling, flags }
+        SegmentState { held: segment.held, pulling, flags, dead_chunks }
     }
 
     pub(crate) fn publish_state(&mut self, now: BootTime, index: SegmentIndex) {

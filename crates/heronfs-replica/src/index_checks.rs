@@ -7,11 +7,12 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use heronfs_proto::{BootTime, SegmentId, VolumeId};
+use heronfs_proto::{BootTime, ChunkBitmap, SegmentId, VolumeId};
 use heronfs_ring::View;
 use rand::RngExt;
 
 use crate::backoff::{Backoff, Deadline};
+use crate::table::SegmentTable;
 use crate::{
     IndexAnswer, IndexCheck, MAX_CHECKED_BLOB_COUNT, MAX_COMPARED_SEGMENT_COUNT, ReplicaControl,
     ReplicaOutput,
@@ -54,12 +55,28 @@ pub(crate) fn get_round_interval(view: &View) -> Duration {
     MIN_ROUND_INTERVAL.max(ROUND_INTERVAL_PER_PEER * view.estimate_peer_count().min(1 << 16) as u32)
 }
 
-/// Removes at most `max_count` segments of one volume from `queue`.
-fn take_batch(queue: &mut Queue, max_count: usize) -> Option<Vec<SegmentId>> {
-    let volume_id = queue.first()?.blob_id.volume_id;
-    let segment_ids = queue.iter().take_while(|id| id.blob_id.volume_id == volume_id);
-    let count = segment_ids.take(max_count).count();
-    Some(std::iter::from_fn(|| queue.pop_first()).take(count).collect())
+/// Removes segments of one volume from `queue`, and returns their parts: at most `max_count`.
+fn take_batch(queue: &mut Queue, table: &SegmentTable, max_count: usize) -> Option<Vec<SegmentId>> {
+    let mut parts = Vec::<SegmentId>::new();
+    while let Some(&segment_id) = queue.first()
+        && parts.first().is_none_or(|it| it.blob_id.volume_id == segment_id.blob_id.volume_id)
+        && parts.len() + table.list_parts(segment_id).count() <= max_count
+    {
+        parts.extend(table.list_parts(segment_id));
+        queue.pop_first();
+    }
+    (!parts.is_empty()).then_some(parts)
+}
+
+/// Yields each segment of `parts`, with the chunks and the next of `answers` for each of its parts.
+fn group_answers<T>(
+    parts: &[SegmentId],
+    mut answers: impl Iterator<Item = T>,
+) -> impl Iterator<Item = (SegmentId, Vec<(ChunkBitmap, Option<T>)>)> {
+    parts.chunk_by(|left, right| left.locate_part().0 == right.locate_part().0).map(move |parts| {
+        let answers = parts.iter().map(|part| (part.locate_part().1, answers.next()));
+        (parts[0].locate_part().0, answers.collect())
+    })
 }
 
 impl IndexChecks {
@@ -123,7 +140,7 @@ impl ReplicaControl {
         ];
         for (queue, limit) in queues {
             while checks.status_request_count < limit
-                && let Some(segment_ids) = take_batch(queue, MAX_CHECKED_BLOB_COUNT)
+                && let Some(segment_ids) = take_batch(queue, &self.table, MAX_CHECKED_BLOB_COUNT)
             {
                 checks.status_request_count += 1;
                 self.outbox.push(ReplicaOutput::CheckIndex(IndexCheck::Statuses(segment_ids)));
@@ -133,7 +150,7 @@ impl ReplicaControl {
         if !checks.has_hash_request
             && !self.reads.has_comparison()
             && let Some(segment_ids) =
-                take_batch(&mut checks.round.hashes, MAX_COMPARED_SEGMENT_COUNT)
+                take_batch(&mut checks.round.hashes, &self.table, MAX_COMPARED_SEGMENT_COUNT)
         {
             checks.has_hash_request = true;
             self.outbox.push(ReplicaOutput::CheckIndex(IndexCheck::Hashes(segment_ids)));
@@ -178,13 +195,13 @@ impl ReplicaControl {
         let volume_id = check.get_volume_id();
         let is_accepted = self.accept_answer(now, volume_id, answer.epochs.as_ref());
         let is_usable = is_accepted && answer.segments.len() == check.segment_ids().len();
-        let mut records = answer.segments.into_iter().filter(|_| is_usable);
+        let records = answer.segments.into_iter().filter(|_| is_usable);
         match check {
             IndexCheck::Statuses(segment_ids) => {
                 let count = &mut self.checks.status_request_count;
                 *count = count.saturating_sub(1);
-                for segment_id in segment_ids {
-                    self.apply_status(now, segment_id, records.next().map(|(status, _)| status));
+                for (segment_id, statuses) in group_answers(&segment_ids, records.map(|it| it.0)) {
+                    self.apply_statuses(now, segment_id, &statuses);
                 }
             }
             IndexCheck::Hashes(segment_ids) => {
@@ -192,8 +209,8 @@ impl ReplicaControl {
                 if !is_usable {
                     self.checks.postpone_hashes(volume_id);
                 }
-                for segment_id in segment_ids {
-                    self.apply_hashes(segment_id, records.next());
+                for (segment_id, records) in group_answers(&segment_ids, records) {
+                    self.apply_hashes(segment_id, records);
                 }
             }
         }

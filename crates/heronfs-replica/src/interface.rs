@@ -114,7 +114,8 @@ pub struct ChunkReadResult {
     pub intact: ChunkBitmap,
 }
 
-/// A question about at least one segment, all of one volume.
+/// A question about at least one segment, all of one volume. A pack is named by its
+/// [parts](SegmentId::list_parts).
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum IndexCheck {
     /// The status of the blob of each segment. `Dead` must come from a state that is on 3 peers.

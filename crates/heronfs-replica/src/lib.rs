@@ -7,6 +7,7 @@
 
 mod absences;
 mod backoff;
+mod chunk_deadlines;
 mod chunk_reads;
 mod comparison;
 mod config;

@@ -2,13 +2,13 @@
 //!
 //! A sweep finds them. The peer that gets the answer advertises a dead flag in the update that
 //! withdraws its copy. That flag deletes nothing: it makes each other holder ask the index, and keeps
-//! the members from repairing the segment meanwhile.
+//! the members from repairing the segment meanwhile. In a pack all this holds for each chunk alone.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use heronfs_proto::index::BlobStatus;
-use heronfs_proto::{BlobId, BootTime, SegmentId, VolumeId};
+use heronfs_proto::{BlobId, BootTime, ChunkBitmap, SegmentId, VolumeId};
 use heronfs_ring::View;
 use rand::RngExt;
 
@@ -24,8 +24,8 @@ const MIN_SWEEP_INTERVAL: Duration = Duration::from_secs(15);
 const SWEEP_INTERVAL_PER_PEER: Duration = Duration::from_secs(1);
 /// It does so beyond this many peers, whose requests need no new connection to a voter.
 const CONNECTED_PEER_COUNT: usize = heronfs_ring::MAX_NEIGHBOR_COUNT;
-/// It also grows with the number of segments, which bounds the traffic of an idle peer.
-const SWEEP_INTERVAL_PER_SEGMENT: Duration = Duration::from_millis(20);
+/// It also grows with the number of blobs to ask about, which bounds the traffic of an idle peer.
+const SWEEP_INTERVAL_PER_PART: Duration = Duration::from_millis(20);
 /// A peer advertises for this long that a blob is dead.
 const DEAD_NOTICE_DURATION: Duration = Duration::from_secs(30);
 /// A dead flag suspends decisions for this many mean intervals between rounds, and the margin. A holder
@@ -91,10 +91,11 @@ impl ReplicaControl {
         segment_ids.extend(std::mem::take(&mut self.reclaim.swept_volumes).into_values().flatten());
         let scale =
             |interval: Duration, count: usize| interval.saturating_mul(count.min(1 << 16) as u32);
+        let part_count = segment_ids.iter().map(|&id| self.table.list_parts(id).count()).sum();
         let distant_peer_count = view.estimate_peer_count().saturating_sub(CONNECTED_PEER_COUNT);
         let interval = MIN_SWEEP_INTERVAL
             .max(scale(SWEEP_INTERVAL_PER_PEER, distant_peer_count))
-            .max(scale(SWEEP_INTERVAL_PER_SEGMENT, segment_ids.len()));
+            .max(scale(SWEEP_INTERVAL_PER_PART, part_count));
         // After a power cut all peers start together, and must not ask the index together.
         if !std::mem::replace(&mut self.reclaim.is_phase_drawn, true) {
             let delay = (interval - MIN_SWEEP_INTERVAL).mul_f64(self.rng.random());
@@ -117,30 +118,38 @@ impl ReplicaControl {
                 }))
     }
 
-    /// Applies the index's `status` of a segment's blob, which is `None` without a usable answer.
-    pub(crate) fn apply_status(
+    /// Applies the index's `statuses` of the blobs of a segment, each with that blob's chunks. A status
+    /// is `None` without a usable answer.
+    pub(crate) fn apply_statuses(
         &mut self,
         now: BootTime,
         segment_id: SegmentId,
-        status: Option<BlobStatus>,
+        statuses: &[(ChunkBitmap, Option<BlobStatus>)],
     ) {
         let Some(index) = self.table.find(segment_id) else { return };
         let segment = &mut self.table[index];
-        if status.is_some_and(|status| status != BlobStatus::Unknown) {
+        let select_chunks = |is_selected: fn(BlobStatus) -> bool| {
+            let selected = statuses.iter().filter(|(_, status)| status.is_some_and(is_selected));
+            selected.fold(0, |all, (chunks, _)| all | chunks)
+        };
+        if select_chunks(|status| status != BlobStatus::Unknown) != 0 {
             self.reclaim.unanswered_ids.remove(&segment_id);
             self.epochs.record_existence(segment_id.blob_id.volume_id);
         } else if segment.get_stored_chunks() != 0 {
             self.reclaim.unanswered_ids.insert(segment_id);
         }
-        if status == Some(BlobStatus::Dead) {
-            segment.activity_mut().dead_notice_deadline = Some(now + DEAD_NOTICE_DURATION);
-        } else if segment.is_dead && status.is_some() {
-            let activity = segment.activity_mut();
-            (activity.dead_notice_deadline, activity.dead_hint_deadline) = (None, Some(now));
-        } else if segment.activity().pull.has_claim() {
-            segment.activity_mut().pull.end_index_wait();
-        } else {
+        let dead = select_chunks(|status| status == BlobStatus::Dead);
+        let refuted = select_chunks(|status| status != BlobStatus::Dead) & segment.dead_chunks;
+        let has_claim = segment.activity().pull.has_claim();
+        if dead | refuted == 0 && !has_claim {
             return;
+        }
+        let activity = segment.activity_mut();
+        activity.dead_notices.insert_chunks(dead, now + DEAD_NOTICE_DURATION);
+        activity.dead_notices.remove_chunks(refuted);
+        activity.dead_hints.insert_chunks(refuted, now);
+        if has_claim && dead | refuted != ChunkBitmap::MAX {
+            activity.pull.end_index_wait();
         }
         self.table.mark_dirty(index);
     }
@@ -153,12 +162,12 @@ impl ReplicaControl {
         };
         let range = build_id(0, 0)..=build_id(u64::MAX, u32::MAX);
         for segment_id in Vec::from_iter(self.reclaim.unanswered_ids.extract_if(range, |_| true)) {
-            self.apply_status(now, segment_id, Some(BlobStatus::Dead));
+            self.apply_statuses(now, segment_id, &[(ChunkBitmap::MAX, Some(BlobStatus::Dead))]);
         }
         self.discard_epochs(volume_id);
     }
 
-    /// Updates [`Segment::is_dead`], and deletes the local chunks if the index has said so.
+    /// Updates [`Segment::dead_chunks`], and deletes the local chunks of which the index has said so.
     pub(crate) fn reclaim_segment(
         &mut self,
         now: BootTime,
@@ -166,56 +175,63 @@ impl ReplicaControl {
         index: SegmentIndex,
         deadline: &mut Deadline,
     ) {
-        if self.table[index].activity().dead_notice_deadline.is_some() {
-            let notice_deadline = &mut self.table[index].activity_mut().dead_notice_deadline;
-            if notice_deadline.take_if(|time| !deadline.wait_until(now, *time)).is_none() {
-                self.cancel_drop(now, index);
-                let held = self.table[index].held;
-                if held != 0 {
-                    self.delete_chunks(index, held, DeleteReason::Reclaimed);
-                }
-            }
+        if self.table[index].activity().dead_notices.get_chunks() != 0 {
+            let notices = &mut self.table[index].activity_mut().dead_notices;
+            notices.retain_chunks(
+                |chunks, time| if deadline.wait_until(now, time) { chunks } else { 0 },
+            );
         }
-        let is_hinted = self.update_dead_hint(now, view, index, deadline);
+        let noticed = self.table[index].activity().dead_notices.get_chunks();
+        if noticed & self.table[index].get_stored_chunks() != 0 {
+            self.cancel_drop(now, index);
+            self.delete_chunks(index, noticed & self.table[index].held, DeleteReason::Reclaimed);
+        }
+        let hinted = self.update_dead_hints(now, view, index, deadline);
         let segment = &mut self.table[index];
-        segment.is_dead = is_hinted || segment.activity().dead_notice_deadline.is_some();
+        segment.dead_chunks = hinted | noticed;
         if segment.get_stored_chunks() == 0 {
             self.reclaim.unanswered_ids.remove(&segment.id);
         }
     }
 
-    /// Returns whether a dead flag suspends decisions. At the first one, a holder asks the index.
-    fn update_dead_hint(
+    /// Returns the chunks whose dead flags suspend decisions. At a new flag, a holder asks the index.
+    fn update_dead_hints(
         &mut self,
         now: BootTime,
         view: &View,
         index: SegmentIndex,
         deadline: &mut Deadline,
-    ) -> bool {
+    ) -> ChunkBitmap {
         let segment = &self.table[index];
         let (activity, volume_id) = (segment.activity(), segment.id.blob_id.volume_id);
-        let is_flagged = activity.dead_notice_deadline.is_some()
-            || segment.records.iter().any(|record| record.get_state().flags.is_dead)
-                && self.subscriber.list_records(segment).any(|(record, link)| {
-                    record.get_state().flags.is_dead
-                        && !self.epochs.is_superseded(volume_id, &link.epochs)
-                });
-        if !is_flagged && activity.dead_hint_deadline.is_none() {
-            return false;
+        let mut flagged = activity.dead_notices.get_chunks();
+        if segment.records.iter().any(|record| record.get_state().get_dead_chunks() != 0) {
+            flagged = (self.subscriber.list_records(segment))
+                .filter(|(_, link)| !self.epochs.is_superseded(volume_id, &link.epochs))
+                .fold(flagged, |all, (record, _)| all | record.get_state().get_dead_chunks());
         }
-        let is_stored = segment.get_stored_chunks() != 0;
-        let has_copies = is_stored || segment.records.iter().any(|record| record.held != 0);
-        let hint_deadline = activity.dead_hint_deadline.unwrap_or_else(|| {
-            if is_stored {
-                self.checks.request_status(segment.id);
+        if flagged | activity.dead_hints.get_chunks() == 0 {
+            return 0;
+        }
+        let mut hints = activity.dead_hints.clone();
+        let new_chunks = flagged & !hints.get_chunks();
+        if new_chunks & segment.get_stored_chunks() != 0 {
+            self.checks.request_status(segment.id);
+        }
+        let duration = get_round_interval(view) * DEAD_HINT_ROUND_COUNT + DEAD_HINT_MARGIN;
+        hints.insert_chunks(new_chunks, now + duration);
+        let (known, mut hinted) = (segment.get_known_chunks(), 0);
+        hints.retain_chunks(|chunks, time| match chunks & known != 0 {
+            true if deadline.wait_until(now, time) => {
+                hinted |= chunks;
+                chunks
             }
-            now + get_round_interval(view) * DEAD_HINT_ROUND_COUNT + DEAD_HINT_MARGIN
+            true => flagged,
+            false => 0,
         });
-        let is_hinted = has_copies && deadline.wait_until(now, hint_deadline);
-        let hint_deadline = (is_hinted || is_flagged && has_copies).then_some(hint_deadline);
-        if hint_deadline != activity.dead_hint_deadline {
-            self.table[index].activity_mut().dead_hint_deadline = hint_deadline;
+        if hints != activity.dead_hints {
+            self.table[index].activity_mut().dead_hints = hints;
         }
-        is_hinted
+        hinted
     }
 }

@@ -7,6 +7,7 @@ use heronfs_proto::{AvailabilityTier, BootTime, ChunkBitmap, RingKey, SegmentId}
 use serde::{Deserialize, Serialize};
 
 use crate::backoff::{Backoff, Deadline};
+use crate::chunk_deadlines::ChunkDeadlines;
 use crate::gossip::LinkIndex;
 use crate::pull::PullState;
 use crate::summary::SegmentHistogram;
@@ -20,8 +21,9 @@ pub(crate) struct Segment {
     /// The local chunks that are durable and not marked.
     pub held: ChunkBitmap,
     pub fill: FillState,
-    /// The index or a recent flag says that the blob is dead, which suspends pulls and drops.
-    pub is_dead: bool,
+    /// The chunks that the index or a recent flag says are dead, which suspends their pulls and drops.
+    /// Outside a pack, that is all of them or none.
+    pub dead_chunks: ChunkBitmap,
     /// The publisher has a state for this segment that is not the default.
     pub is_published: bool,
     /// The local peer's tier when it moved its copy to a better one. It moves no later copy while it has
@@ -35,18 +37,20 @@ pub(crate) struct Segment {
     activity: Option<Box<Activity>>,
 }
 
-/// A remote peer's [`SegmentState`], flattened so that it takes 24 bytes with `link_index`.
+/// A remote peer's [`SegmentState`], flattened so that it takes 32 bytes with `link_index`.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Record {
     pub held: ChunkBitmap,
     pulling: ChunkBitmap,
+    dead_chunks: ChunkBitmap,
     flags: SegmentFlags,
     pub link_index: LinkIndex,
 }
 
 impl Record {
     pub fn get_state(self) -> SegmentState {
-        SegmentState { held: self.held, pulling: self.pulling, flags: self.flags }
+        let Self { held, pulling, flags, dead_chunks, .. } = self;
+        SegmentState { held, pulling, flags, dead_chunks }
     }
 }
 
@@ -82,12 +86,12 @@ pub(crate) struct Activity {
     /// The local peer has witnessed a move whose end it has not heard of. Until this time a shortage
     /// starts the refill.
     pub move_deadline: Option<BootTime>,
-    /// The index has said that the blob is dead. Until this time the local peer deletes its chunks,
-    /// and advertises that.
-    pub dead_notice_deadline: Option<BootTime>,
-    /// A dead flag suspends decisions until this time. The value stays while any peer has the flag,
-    /// so that a false one does so only once.
-    pub dead_hint_deadline: Option<BootTime>,
+    /// The index has said that these chunks are dead. Until their deadline the local peer deletes
+    /// them, and advertises that.
+    pub dead_notices: ChunkDeadlines,
+    /// A dead flag suspends the decisions about these chunks until their deadline. They stay while any
+    /// peer has the flag, so that a false one does so only once.
+    pub dead_hints: ChunkDeadlines,
 }
 
 impl Activity {
@@ -111,7 +115,7 @@ impl Segment {
             records: Vec::new(),
             held: 0,
             fill: FillState::default(),
-            is_dead: false,
+            dead_chunks: 0,
             is_published: false,
             moved_from_tier: None,
             histogram: SegmentHistogram::default(),
@@ -141,16 +145,26 @@ impl Segment {
         self.held | self.activity().marked
     }
 
+    /// Returns the chunks that the local peer stores, or that another advertises.
+    pub fn get_known_chunks(&self) -> ChunkBitmap {
+        self.records.iter().fold(self.get_stored_chunks(), |known, record| known | record.held)
+    }
+
+    /// Returns whether no decision remains to be made.
+    pub fn is_dead(&self) -> bool {
+        self.dead_chunks == ChunkBitmap::MAX
+    }
+
     /// Replaces the state of one remote peer, and returns its previous state.
     pub fn set_record(&mut self, link_index: LinkIndex, state: SegmentState) -> SegmentState {
         let position = self.records.iter().position(|record| record.link_index == link_index);
         let previous = position.map(|position| self.records.swap_remove(position).get_state());
         if state != SegmentState::default() {
-            let SegmentState { held, pulling, flags } = state;
+            let SegmentState { held, pulling, flags, dead_chunks } = state;
             if self.records.len() == self.records.capacity() {
                 self.records.reserve_exact(if self.records.is_empty() { 6 } else { 2 });
             }
-            self.records.push(Record { held, pulling, flags, link_index });
+            self.records.push(Record { held, pulling, dead_chunks, flags, link_index });
         }
         previous.unwrap_or_default()
     }

@@ -37,7 +37,7 @@ impl ReplicaControl {
         self.totals.has_had_stable_view |= view.is_view_stable();
         let segment = &self.table[index];
         let mut histogram = SegmentHistogram::default();
-        if !segment.is_dead && self.is_nearest(segment.key) {
+        if !segment.is_dead() && self.is_nearest(segment.key) {
             let census = self.take_census(now, view, segment);
             for (count, chunk_count) in (0..).zip(&mut histogram) {
                 let chunks = census.select_below(count + 1) & census.counts.select_at_least(count);

@@ -77,6 +77,12 @@ impl SegmentTable {
         self.by_key.remove(&(segment.key, index));
     }
 
+    /// Returns the parts of a segment about which to ask the index. A pack without a known chunk has none.
+    pub fn list_parts(&self, segment_id: SegmentId) -> impl Iterator<Item = SegmentId> + use<> {
+        segment_id
+            .list_parts(self.find(segment_id).map_or(0, |index| self[index].get_known_chunks()))
+    }
+
     pub fn count_segments(&self) -> usize {
         self.segments.len()
     }

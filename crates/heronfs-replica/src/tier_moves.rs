@@ -119,7 +119,7 @@ impl ReplicaControl {
         let (local, key) = (view.local(), segment.key);
         if segment.held == 0
             || segment.has_activity()
-            || segment.is_dead
+            || segment.is_dead()
             || segment.moved_from_tier == local.availability_tier
             || now < self.move_delay.get_move_time(key)
         {

@@ -8,7 +8,7 @@ use heronfs_proto::{ChunkBitmap, ChunkId, SegmentId};
 #[derive(Debug)]
 pub(crate) struct Inventory {
     full_length: u32,
-    /// The chunks that have `full_length`. No bitmap is 0.
+    /// The chunks that have `full_length`, except in packs, whose IDs have another order. No bitmap is 0.
     full_chunks: BTreeMap<SegmentId, ChunkBitmap>,
     /// The lengths of the other chunks.
     other_lengths: BTreeMap<ChunkId, u32>,
@@ -70,7 +70,7 @@ impl Inventory {
     /// Adds or replaces a chunk, and returns its previous length.
     pub fn insert_chunk(&mut self, chunk_id: ChunkId, length: u32) -> Option<u32> {
         let previous_length = self.remove_chunk(chunk_id);
-        if length == self.full_length {
+        if length == self.full_length && !chunk_id.blob_id.is_packed() {
             *self.full_chunks.entry(chunk_id.segment_id()).or_default() |= chunk_id.bit();
         } else {
             self.other_lengths.insert(chunk_id, length);

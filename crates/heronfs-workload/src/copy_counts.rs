@@ -12,7 +12,8 @@ pub fn build_inventory(label: &str, peers: impl IntoIterator<Item = Vec<ChunkId>
     let build_bitmaps = |chunk_ids: Vec<ChunkId>| {
         let mut bitmaps = BTreeMap::new();
         for chunk_id in chunk_ids {
-            let key = format!("{}/{}", chunk_id.blob_id, chunk_id.segment_id().index);
+            let SegmentId { blob_id, index } = chunk_id.segment_id();
+            let key = format!("{blob_id}/{index}");
             *bitmaps.entry(key).or_default() |= chunk_id.bit();
         }
         bitmaps

@@ -7,7 +7,9 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use heronfs_exchange::{BlockId, Extent, LoadedBlocks, ReceivedBlock};
 use heronfs_proto::read::BlockHeader;
-use heronfs_proto::{BLOCK_BYTES, BlobId, BootTime, Capability, ChunkId, ChunkSize, Hash};
+use heronfs_proto::{
+    BLOCK_BYTES, BlobId, BootTime, Capability, ChunkBitmap, ChunkId, ChunkSize, Hash, SegmentId,
+};
 
 pub(crate) const CHUNK_BLOCKS: u32 = 64;
 /// The number of distinct intact blocks, which is also the first byte of a corrupt one.
@@ -29,6 +31,15 @@ pub(crate) fn derive_hash(chunk_id: ChunkId) -> Hash {
     Hash(words.as_flattened().try_into().expect("4 words have 32 bytes"))
 }
 
+/// Returns the chunks of `segment_id` whose blobs satisfy `predicate`.
+pub(crate) fn select_chunks(
+    segment_id: SegmentId,
+    predicate: impl Fn(BlobId) -> bool,
+) -> ChunkBitmap {
+    let parts = segment_id.list_parts(ChunkBitmap::MAX).filter(|part| predicate(part.blob_id));
+    parts.map(|part| part.locate_part().1).sum()
+}
+
 /// Returns the indexes in its blob of the blocks of `chunk_id`.
 pub(crate) fn get_chunk_blocks(chunk_id: ChunkId) -> Range<u32> {
     chunk_id.index * CHUNK_BLOCKS..(chunk_id.index + 1) * CHUNK_BLOCKS
@@ -38,7 +49,7 @@ pub(crate) fn get_chunk_blocks(chunk_id: ChunkId) -> Range<u32> {
 pub(crate) fn build_extent(blob_id: BlobId, block_count: u32, blocks: Range<u32>) -> Extent {
     let indexes = blocks.start / CHUNK_BLOCKS..blocks.end.div_ceil(CHUNK_BLOCKS);
     Extent {
-        segment_id: ChunkId { blob_id, index: indexes.start }.segment_id(),
+        segment_id: ChunkId { blob_id, index: indexes.start }.get_part_id(),
         blob_length: u64::from(block_count) * BLOCK_BYTES as u64,
         blocks,
         chunk_hashes: indexes.map(|index| derive_hash(ChunkId { blob_id, index })).collect(),

@@ -5,6 +5,7 @@ use std::time::Duration;
 use heronfs_check::{SETTLED_COPY_COUNTS, count_segment_copies};
 use heronfs_proto::{BlobId, CHUNKS_PER_SEGMENT, ChunkId, SegmentId};
 
+use crate::content::select_chunks;
 use crate::{FileVersion, HostId, Simulation};
 
 /// The promised time in which every chunk returns to between 3 and 6 copies.
@@ -46,7 +47,7 @@ impl Simulation {
     pub fn count_live_copies(&self, file: FileVersion) -> Vec<usize> {
         let count_copies = |chunk_id: ChunkId| {
             let counts = self.count_segment_copies(chunk_id.segment_id());
-            usize::from(counts[(chunk_id.index % CHUNKS_PER_SEGMENT) as usize])
+            usize::from(counts[chunk_id.bit().trailing_zeros() as usize])
         };
         self.history.get_content(file.blob_id).into_iter().map(count_copies).collect()
     }
@@ -110,16 +111,13 @@ impl Simulation {
     /// Returns the segments that a running peer stores of the blobs that satisfy `predicate`.
     pub(crate) fn list_segments_of(&self, predicate: impl Fn(BlobId) -> bool) -> Vec<SegmentId> {
         let is_stored = |id: &SegmentId| {
-            let mut host_ids = self.segment_hosts[id].iter();
+            let chunks = select_chunks(*id, &predicate);
+            let mut host_ids = self.segment_hosts[id].iter().filter(|_| chunks != 0);
             host_ids.any(|&host_id| {
-                self.is_running(host_id) && self.hosts[host_id.0].disk.get_segment(*id).held != 0
+                self.is_running(host_id)
+                    && self.hosts[host_id.0].disk.get_segment(*id).held & chunks != 0
             })
         };
-        self.segment_hosts
-            .keys()
-            .copied()
-            .filter(|id| predicate(id.blob_id))
-            .filter(is_stored)
-            .collect()
+        self.segment_hosts.keys().copied().filter(is_stored).collect()
     }
 }

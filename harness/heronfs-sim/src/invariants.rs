@@ -8,6 +8,7 @@ use heronfs_proto::index::{IndexRequest, Mutation};
 use heronfs_proto::{BlobId, ChunkBitmap, ChunkId, MIN_COPIES, SegmentId};
 
 use crate::calls::CallRequest;
+use crate::content::select_chunks;
 use crate::disk::Disk;
 use crate::{HostId, Simulation};
 
@@ -81,10 +82,9 @@ impl Simulation {
         chunks: ChunkBitmap,
     ) {
         let chunks = chunks & self.hosts[host_id.0].disk.get_intact_chunks(segment_id);
-        if self.may_reclaim(host_id, segment_id.blob_id) {
-            self.counters.reclaimed_chunk_count += u64::from(chunks.count_ones());
-            return;
-        }
+        let dead = chunks & select_chunks(segment_id, |blob_id| self.may_reclaim(host_id, blob_id));
+        self.counters.reclaimed_chunk_count += u64::from(dead.count_ones());
+        let chunks = chunks & !dead;
         self.counters.dropped_chunk_count += u64::from(chunks.count_ones());
         for chunk_id in segment_id.list_chunks(chunks).filter(|_| self.checks_drops) {
             let since = self.now.saturating_sub(WITNESS_LIFETIME);
@@ -110,7 +110,7 @@ impl Simulation {
         let segment = self.hosts[host_id.0].disk.get_segment(segment_id);
         let unexpected = chunks & segment.held & !segment.deleting;
         assert!(
-            unexpected == 0 || self.dead_blobs.contains_key(&segment_id.blob_id),
+            unexpected & !select_chunks(segment_id, |it| self.dead_blobs.contains_key(&it)) == 0,
             "{host_id:?} unlinks chunks {unexpected:#x} of {segment_id:?}, which it stored after the decision"
         );
     }

@@ -33,5 +33,5 @@ pub use disk::Backup;
 pub use host::HostId;
 pub use lost_log_run::run_lost_log_seed;
 pub use peer::RetirementStart;
-pub use random_run::{RunReport, run_seed};
+pub use random_run::{RunReport, run_seed, run_seed_with_packs};
 pub use simulation::{Counters, Simulation};

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use clap::{Parser, Subcommand};
 use heronfs_check::figures::format_summary;
-use heronfs_sim::{RunReport, campus, run_lost_log_seed, run_seed};
+use heronfs_sim::{RunReport, campus, run_lost_log_seed, run_seed, run_seed_with_packs};
 use parking_lot::Mutex;
 use tracing_subscriber::EnvFilter;
 
@@ -33,6 +33,9 @@ struct Arguments {
     /// the faults that the cluster tolerates.
     #[arg(long)]
     lost_log: bool,
+    /// Write mostly small files, which share segments
+    #[arg(long, conflicts_with = "lost_log")]
+    packs: bool,
     /// Stop after this many violations.
     #[arg(long, default_value_t = 20)]
     max_violations: usize,
@@ -73,7 +76,11 @@ fn run_random_seeds(arguments: &Arguments) -> ExitCode {
     std::panic::set_hook(Box::new(|panic| tracing::warn!(seed = CURRENT_SEED.get(), %panic)));
     let (next_seed, end_seed) = (AtomicU64::new(arguments.seed), arguments.seed + arguments.count);
     let (reports, failed_seeds) = (Mutex::new(Vec::new()), Mutex::new(Vec::new()));
-    let run_seed = if arguments.lost_log { run_lost_log_seed } else { run_seed };
+    let run_seed = match (arguments.lost_log, arguments.packs) {
+        (true, _) => run_lost_log_seed,
+        (_, true) => run_seed_with_packs,
+        _ => run_seed,
+    };
     let run_seeds = || {
         while let seed = next_seed.fetch_add(1, Ordering::Relaxed)
             && seed < end_seed

@@ -76,6 +76,16 @@ pub struct RunReport {
 /// # Panics
 /// If an invariant is violated, or the cluster does not converge after the faults.
 pub fn run_seed(seed: u64) -> RunReport {
+    run_random_cluster(seed, false)
+}
+
+/// Like [`run_seed`], but most files have one chunk and are packed, so that live and dead ones share
+/// their segments.
+pub fn run_seed_with_packs(seed: u64) -> RunReport {
+    run_random_cluster(seed, true)
+}
+
+fn run_random_cluster(seed: u64, packs_files: bool) -> RunReport {
     let is_mild = seed % MILD_SEED_PERIOD == MILD_SEED_PERIOD - 1;
     let mut simulation = start_cluster(seed, is_mild);
     let volume: Name = "data".parse().expect("the name is valid");
@@ -89,7 +99,8 @@ pub fn run_seed(seed: u64) -> RunReport {
     let workloads: Vec<_> = (clients.iter())
         .map(|&client| {
             let (paths, is_stopped) = (paths.clone(), is_stopped.clone());
-            simulation.start_operation(client, async move |io| {
+            simulation.start_operation(client, async move |mut io| {
+                io.packs_files = packs_files;
                 run_workload(io, &paths, &is_stopped).await
             })
         })
@@ -246,6 +257,7 @@ async fn run_random_operation(
 ) -> Result<()> {
     let (path, chunk_count) =
         (&paths[random.random_range(0..SHARED_PATH_COUNT)], random.random_range(1..4));
+    let chunk_count = if io.packs_files && random.random_bool(0.8) { 1 } else { chunk_count };
     match random.random_range(0..13) {
         0..3 => io.put(path, chunk_count).await.map(drop),
         3 => {

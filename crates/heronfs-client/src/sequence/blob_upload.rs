@@ -151,7 +151,7 @@ impl BlobUpload {
 
     /// Uses `candidates`, a recent placement of the first segment, instead of a lookup.
     pub fn set_first_placement(&mut self, candidates: Vec<Contact>) {
-        let segment_id = SegmentId { blob_id: self.allocation.blob_id, index: 0 };
+        let segment_id = ChunkId { blob_id: self.allocation.blob_id, index: 0 }.segment_id();
         self.candidates.insert(segment_id, candidates.into());
     }
 

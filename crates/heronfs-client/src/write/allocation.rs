@@ -46,8 +46,8 @@ impl Client {
         &self,
         volume: &Name,
         expected_bytes: u64,
+        is_small: bool,
     ) -> Result<Allocation> {
-        let is_small = false;
         let allocation = if expected_bytes >= QUOTA_CHECK_BYTES {
             let request = Allocation::build_request(1, expected_bytes, &mut rand::rng());
             self.begin_uploads(volume, request).await?.pop()

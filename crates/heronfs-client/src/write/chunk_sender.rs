@@ -16,6 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::StoredContent;
 use super::chunk::{ChunkPermits, ChunkPosition, HashedChunk};
 use super::upload_task::{LINK_CHECKS_PER_TIMEOUT, PendingChunk, upload_blob};
+use crate::sequence::MAX_PACKED_BYTES;
 use crate::{Client, Error, Result};
 
 /// A chunk takes at least this much of the window, which bounds the number of chunks in flight.
@@ -61,7 +62,7 @@ impl ChunkSender {
         let share_bytes = byte_count.max(MIN_WINDOW_SHARE);
         if byte_count > 0
             && window.get_available_bytes() < RESERVED_WINDOW_BYTES + share_bytes
-            && self.get_or_start_task().is_permitted.wait_for(|&it| it).await.is_err()
+            && self.get_or_start_task(byte_count).is_permitted.wait_for(|&it| it).await.is_err()
         {
             return Err(self.take_task_failure().await);
         }
@@ -103,7 +104,7 @@ impl ChunkSender {
         } else {
             spawn_blocking(hash_chunk).map(|result| join_task(result)?).boxed()
         };
-        if self.get_or_start_task().sender.send(chunk).await.is_err() {
+        if self.get_or_start_task(length).sender.send(chunk).await.is_err() {
             return Err(self.take_task_failure().await);
         }
         Ok(())
@@ -118,12 +119,16 @@ impl ChunkSender {
         Ok(content)
     }
 
-    fn get_or_start_task(&mut self) -> &mut UploadTask {
+    /// `chunk_bytes` is the length of the next chunk. A short one is the last.
+    fn get_or_start_task(&mut self, chunk_bytes: usize) -> &mut UploadTask {
         self.task.get_or_insert_with(|| {
             let (sender, receiver) = mpsc::channel(MAX_CONCURRENT_CHUNKS);
             let (permission, is_permitted) = watch::channel(false);
             let (client, volume) = (self.client.clone(), self.volume.clone());
-            let upload = upload_blob(client, volume, self.expected_bytes, receiver, permission);
+            let max_small_bytes = MAX_PACKED_BYTES.min(client.parameters().chunk_size.bytes() - 1);
+            let is_small = chunk_bytes as u64 <= max_small_bytes;
+            let upload =
+                upload_blob(client, volume, self.expected_bytes, is_small, receiver, permission);
             UploadTask {
                 sender,
                 is_permitted,

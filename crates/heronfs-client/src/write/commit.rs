@@ -155,7 +155,8 @@ impl Client {
         options.open_file.take_if(|_| !is_recorded);
         content.can_record_edit = content.is_edit() && self.can_record_intent().await;
         let mutation = content.build_commit(path, options);
-        self.prefetch_placement(&path.volume);
+        let blob_id = content.blob.as_ref().map(|(blob, _)| blob.manifest.chunk_hashes.blob_id);
+        self.prefetch_placement(&path.volume, blob_id.is_some_and(|it| it.is_packed()));
         extract_entry(self.commit_one(&path.volume, mutation, content).await)
     }
 
@@ -212,16 +213,13 @@ impl Client {
         contents: &mut [StoredContent],
     ) -> Vec<Result<Outcome>> {
         let mut copies = Copies::new();
-        for (blob, _) in contents.iter().filter_map(|content| content.blob.as_ref()) {
-            copies.extend(blob.copies.clone());
-        }
-        for splice in contents.iter().filter_map(|content| content.splice.as_ref()) {
-            for (segment_id, mut reused) in splice.copies.clone() {
-                let segment = copies.entry(segment_id).or_default();
-                segment.chunks |= reused.chunks;
-                segment.hashes = reused.hashes;
-                segment.holders.append(&mut reused.holders);
-            }
+        let uploaded = contents.iter().filter_map(|it| Some(&it.blob.as_ref()?.0.copies));
+        let reused = contents.iter().filter_map(|it| Some(&it.splice.as_ref()?.copies));
+        for (segment_id, added) in uploaded.chain(reused).flatten() {
+            let segment = copies.entry(*segment_id).or_default();
+            segment.chunks |= added.chunks;
+            segment.hashes.merge(&added.hashes);
+            segment.holders.extend(&added.holders);
         }
         let results = match self.run_mutations(volume.into(), mutations, copies).await {
             Ok(results) => results,

@@ -27,7 +27,6 @@ use heronfs_net::Network;
 use heronfs_transfer::{BufferPool, Uploader};
 pub use local_file::{PERMISSION_BITS, TreePath, hash_file, read_attributes};
 pub use name_reservation::NameReservation;
-use parking_lot::Mutex;
 pub use upload::Upload;
 
 /// What all writes of one client share.
@@ -37,7 +36,6 @@ pub(crate) struct WriteState {
     spooled_bytes: Arc<AtomicU64>,
     chunk_buffers: BufferPool,
     spare_blobs: allocation::SpareBlobs,
-    next_placement: Mutex<Option<next_placement::NextPlacement>>,
     pub directory_reservations: directory_reservation::DirectoryReservations,
 }
 
@@ -48,7 +46,6 @@ impl WriteState {
             spooled_bytes: Arc::default(),
             chunk_buffers: BufferPool::default(),
             spare_blobs: allocation::SpareBlobs::default(),
-            next_placement: Mutex::default(),
             directory_reservations: Default::default(),
         }
     }

@@ -25,17 +25,18 @@ pub(super) const LINK_CHECKS_PER_TIMEOUT: u32 = 8;
 pub(super) type PendingChunk = BoxFuture<'static, Result<HashedChunk>>;
 
 /// Uploads the chunks from `receiver` in order, until it is closed. `permission` says whether no
-/// chunk waits for the index.
+/// chunk waits for the index. A blob that `is_small` has one chunk, and may be packed.
 pub(super) async fn upload_blob(
     client: Client,
     volume: Name,
     expected_bytes: u64,
+    is_small: bool,
     mut receiver: mpsc::Receiver<PendingChunk>,
     permission: watch::Sender<bool>,
 ) -> Result<StoredContent> {
-    let allocation = client.allocate_blob(&volume, expected_bytes).await?;
+    let allocation = client.allocate_blob(&volume, expected_bytes, is_small).await?;
     let pending_blob = PendingBlob::new(client.clone(), allocation.blob_id);
-    let placement = client.take_placement(allocation.blob_id);
+    let placement = client.find_placement(allocation.blob_id).await;
     let mut upload =
         BlobUpload::new(BootTime::now(), client.router(), allocation, client.timeout())
             .with_expected_bytes(expected_bytes);

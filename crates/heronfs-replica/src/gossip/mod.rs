@@ -42,7 +42,9 @@ fn compute_checksum(key: RingKey, state: SegmentState) -> u64 {
     ]
     .into_iter()
     .fold(0, |bits, flag| bits << 1 | u64::from(flag));
+    // Release 0.2.0 has no `dead_chunks`.
     [state.held, state.pulling, flag_bits]
         .into_iter()
+        .chain(Some(state.dead_chunks).filter(|&chunks| chunks != 0))
         .fold(key.0, |hash, word| mix_hash(hash ^ word))
 }

@@ -64,6 +64,10 @@ impl<'a> Census<'a> {
             progress_deadline: None,
         });
         let mut replicas: Vec<_> = remote_replicas.chain(local_replica).collect();
+        for Replica { state, .. } in &mut replicas {
+            state.held &= !segment.dead_chunks;
+            state.pulling &= !segment.dead_chunks;
+        }
         let known = replicas.iter().fold(0, |known, replica| known | replica.state.held);
         replicas.retain(|replica| replica.peer.has_counted_copies());
         let counts = replicas.iter().map(|replica| replica.state.held).collect();

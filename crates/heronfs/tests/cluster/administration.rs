@@ -6,9 +6,9 @@ use std::net::TcpListener;
 use std::process::Stdio;
 use std::thread;
 
-use futures::{StreamExt, TryStreamExt, stream};
-use heronfs_client::{Client, ClientConfig, Credential, PutItem, PutSource, RemotePath};
-use heronfs_proto::index::Mutation;
+use futures::TryStreamExt;
+use heronfs_client::{Client, ClientConfig, Credential, RemotePath, WriteOptions};
+use heronfs_proto::index::{MAX_BATCH_LENGTH, Mutation};
 use serde_json::json;
 use tokio::runtime::Runtime;
 
@@ -106,12 +106,18 @@ fn fsck_counts_the_copies_of_a_peer_that_has_returned() {
     let (cluster, runtime) = (TestCluster::start(3), Runtime::new().unwrap());
     let client = create_admin_client(&cluster, &runtime);
     let root: RemotePath = "/data".parse().unwrap();
-    let items = (0..100).map(|index| PutItem {
-        path: root.join(&index.to_string()).unwrap(),
-        source: PutSource::Bytes("content".into()),
-        options: Default::default(),
-    });
-    assert!(runtime.block_on(client.put_batch(stream::iter(items)).all(async |it| it.1.is_ok())));
+    cluster.put("/data/source", b"content");
+    let build_copy = |index: usize| Mutation::Copy {
+        source: "source".parse().unwrap(),
+        source_version: None,
+        destination: WriteOptions::default()
+            .build_destination(&root.join(&index.to_string()).unwrap()),
+        attributes: Default::default(),
+    };
+    for batch in Vec::from_iter((0..25_000).map(build_copy)).chunks(MAX_BATCH_LENGTH) {
+        let results = runtime.block_on(client.mutate_batch(&root.volume, batch.to_vec())).unwrap();
+        assert!(results.iter().all(Result::is_ok));
+    }
     let wait_until_healthy = || {
         wait_until(|| {
             let check = client.check_files(&root).try_all(async |file| !file.is_at_risk());
@@ -120,7 +126,7 @@ fn fsck_counts_the_copies_of_a_peer_that_has_returned() {
     };
     wait_until_healthy();
 
-    // The stream checks at most 32 files ahead.
+    // The stream checks at most 9,216 files ahead.
     let mut files = client.check_files(&root);
     runtime.block_on(files.try_next()).unwrap();
     cluster.peers()[0].pause();

@@ -70,9 +70,11 @@ pub struct ClientIo {
     pub router: Router,
     /// The timeout of each step.
     pub timeout: Duration,
+    /// Whether blobs of one chunk are packed.
+    pub packs_files: bool,
     pub(crate) parameters: ClusterParameters,
     pub(crate) history: History,
-    pub(super) spare_blobs: RefCell<BTreeMap<Name, VolumeSpares>>,
+    pub(super) spare_blobs: RefCell<BTreeMap<(Name, bool), VolumeSpares>>,
 }
 
 impl ClientIo {
@@ -86,6 +88,7 @@ impl ClientIo {
             mailbox,
             router,
             timeout: config.client_timeout,
+            packs_files: false,
             parameters: config.parameters,
             history,
             spare_blobs: RefCell::default(),

@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
+use heronfs_client::sequence::select_part_holders;
 use heronfs_client::{Error, Result};
 use heronfs_exchange::{MAX_READ_AHEAD_BLOCKS, Output, Reply, Scheduler, SourceId};
 use heronfs_proto::control::{Answer, Target};
@@ -78,8 +79,13 @@ impl Reader<'_> {
             Output::Disconnect(source_id) => self.close_connection(source_id),
             Output::Send(source_id, message) => self.send_messages(source_id, Some(message)),
             Output::Locate { segment_id, retry_count, .. } => {
-                let lookup =
-                    Lookup::for_holders(io.now(), &io.router, segment_id, io.timeout, retry_count);
+                let lookup = Lookup::for_holders(
+                    io.now(),
+                    &io.router,
+                    segment_id.locate_part().0,
+                    io.timeout,
+                    retry_count,
+                );
                 self.lookups.push((segment_id, lookup));
             }
             Output::Progress(_) => self.progress_at = io.now(),
@@ -104,7 +110,12 @@ impl Reader<'_> {
             let Some((index, outcome)) = finished else { return };
             let holders =
                 if let Ok(Answer::Holders(holders)) = outcome { holders } else { Vec::new() };
-            self.scheduler.handle_holders(self.io.now(), self.lookups.remove(index).0, holders);
+            let (part_id, _) = self.lookups.remove(index);
+            self.scheduler.handle_holders(
+                self.io.now(),
+                part_id,
+                select_part_holders(part_id, holders),
+            );
         }
     }
 

@@ -102,15 +102,17 @@ impl ClientIo {
             let request = Allocation::build_request(1, expected_bytes, &mut self.create_random());
             return Ok(self.begin_uploads(volume, request).await?.remove(0));
         }
-        let mut spares = self.spare_blobs.borrow_mut().remove(volume).unwrap_or_default();
+        let is_packed = self.packs_files && expected_bytes <= self.parameters.chunk_size.bytes();
+        let key = (volume.clone(), is_packed);
+        let mut spares = self.spare_blobs.borrow_mut().remove(&key).unwrap_or_default();
         let mut allocation = spares.take_allocation(self.now());
         if allocation.is_none() {
             let allocations = self
-                .begin_uploads(volume, spares.begin_refill(false, &mut self.create_random()))
+                .begin_uploads(volume, spares.begin_refill(is_packed, &mut self.create_random()))
                 .await?;
             allocation = spares.finish_refill(self.now(), allocations);
         }
-        self.spare_blobs.borrow_mut().insert(volume.clone(), spares);
+        self.spare_blobs.borrow_mut().insert(key, spares);
         Ok(allocation.expect("Begin returns a blob"))
     }
 

@@ -13,6 +13,7 @@ use heronfs_replica::{ChunkRead, ChunkReadResult};
 use crate::calls::{CallReply, CallToken};
 use crate::campus::PRELOADED_EPOCH;
 use crate::content::derive_hash;
+use crate::content::select_chunks;
 use crate::event::LocalEvent;
 use crate::{HostId, RetirementStart, Simulation};
 
@@ -245,8 +246,12 @@ impl Simulation {
     ) {
         tracing::debug!(?segment_id, chunks, "delete");
         self.check_deletion(host_id, segment_id, chunks);
-        let is_dead = self.may_reclaim(host_id, segment_id.blob_id);
-        self.hosts[host_id.0].disk.mark_deleting(self.now, segment_id, chunks, is_dead);
+        let dead = select_chunks(segment_id, |blob_id| self.may_reclaim(host_id, blob_id));
+        for (chunks, is_dead) in [(chunks & dead, true), (chunks & !dead, false)] {
+            if chunks != 0 {
+                self.hosts[host_id.0].disk.mark_deleting(self.now, segment_id, chunks, is_dead);
+            }
+        }
         self.schedule_disk_event(host_id, LocalEvent::Unlink(segment_id, chunks));
     }
 

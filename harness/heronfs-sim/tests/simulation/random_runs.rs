@@ -1,6 +1,6 @@
 //! A fixed sample of the seeds that the `heronfs-sim` binary runs.
 
-use heronfs_sim::{run_lost_log_seed, run_seed};
+use heronfs_sim::{run_lost_log_seed, run_seed, run_seed_with_packs};
 
 fn run_seeds(seeds: std::ops::Range<u64>) {
     let reports: Vec<_> = seeds.map(run_seed).collect();
@@ -35,4 +35,10 @@ fn seed_replays_exactly() {
     let report = run_seed(12);
     assert!(report.fault_count > 0);
     assert_eq!(run_seed(12), report);
+}
+
+#[test]
+fn packed_files_survive_random_faults_while_their_neighbors_are_reclaimed() {
+    let reports = Vec::from_iter((0..4).map(run_seed_with_packs));
+    assert!(reports.iter().any(|report| report.counters.reclaimed_chunk_count > 0));
 }
