@@ -4,8 +4,15 @@ mod block_buffer;
 mod buffer_pool;
 mod huge_page_buffer;
 mod page_cache;
+mod pipe_writer;
+mod shared_memory;
 
 pub use block_buffer::{BlockBuffer, release_free_buffers};
 pub use buffer_pool::{BufferPool, PooledBuffer};
 pub use huge_page_buffer::HugePageBuffer;
-pub use page_cache::{MappedPages, is_resident, load_pages, read_resident_bytes, write_back};
+pub use page_cache::{
+    MappedFile, MappedPages, is_resident, load_pages, read_resident_bytes, start_write_back,
+    write_back,
+};
+pub use pipe_writer::PipeWriter;
+pub use shared_memory::SharedMemory;

@@ -5,8 +5,10 @@ use std::io::{self, IsTerminal};
 use std::os::fd::AsFd;
 use std::os::unix::fs::FileTypeExt;
 
+use bytes::Bytes;
 use clap::Args;
 use heronfs_client::{OpenOptions, ReadStream};
+use heronfs_memory::PipeWriter;
 use heronfs_proto::index::VersionId;
 use heronfs_proto::path::RemotePath;
 use tokio::runtime::Handle;
@@ -55,21 +57,30 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
     // In a pipeline, a bar would overwrite the output of a later command.
     let _progress = (!is_pipe && !output.is_terminal())
         .then(|| TransferProgress::start(&client, Some(total_bytes)));
-    let copy = copy_stream(stream, output);
     if total_bytes <= PIPE_BYTES as u64 {
-        return copy.await;
+        return copy_stream(stream, |blocks| write_blocks(&output, blocks)).await;
     }
+    let copy = async move {
+        if !is_pipe {
+            return copy_stream(stream, |blocks| write_blocks(&output, blocks)).await;
+        }
+        let mut pipe = PipeWriter::new(output);
+        copy_stream(stream, |blocks| pipe.write_blocks(blocks)).await
+    };
     // A write to a full pipe blocks, and this thread has the connections that renew the lease.
     let runtime = Handle::current();
     tokio::task::spawn_blocking(move || runtime.block_on(copy)).await?
 }
 
-async fn copy_stream(mut stream: ReadStream, mut output: File) -> anyhow::Result<()> {
+async fn copy_stream(
+    mut stream: ReadStream,
+    mut write: impl FnMut(&[Bytes]) -> io::Result<()>,
+) -> anyhow::Result<()> {
     loop {
         let blocks = stream.next_batch().await?;
         if blocks.is_empty() {
             return Ok(());
         }
-        write_blocks(&mut output, &blocks).map_err(OutputError::from)?;
+        write(&blocks).map_err(OutputError::from)?;
     }
 }

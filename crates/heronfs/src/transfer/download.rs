@@ -21,6 +21,7 @@ use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
 use super::comparison::{COMPARISON_PERMITS, compare_chunks};
+use super::parallel_copy::{WRITEBACK_BYTES, copy_content_in_parallel};
 use super::{
     ItemOutcome, LocalDirectory, TransferSummary, follow_replacements, get_parent,
     has_identical_content, isolate_unavailable_file,
@@ -96,7 +97,7 @@ fn update_attributes(file: &File, entry: &Entry, umask: u32) -> io::Result<()> {
 }
 
 /// Runs `operation`, which writes `local`, on a blocking thread.
-async fn write_locally<T: Send + 'static>(
+pub(super) async fn write_locally<T: Send + 'static>(
     local: &Path,
     operation: impl FnOnce() -> io::Result<T> + Send + 'static,
 ) -> anyhow::Result<T> {
@@ -122,13 +123,12 @@ pub async fn copy_content(
         if blocks.is_empty() {
             return Ok(file);
         }
-        file =
-            write_locally(local, move || write_blocks(&mut file, &blocks).map(|()| file)).await?;
+        file = write_locally(local, move || write_blocks(&file, &blocks).map(|()| file)).await?;
     }
 }
 
 /// Writes all of `blocks` with as few system calls as possible.
-pub fn write_blocks(file: &mut File, blocks: &[Bytes]) -> io::Result<()> {
+pub fn write_blocks(mut file: &File, blocks: &[Bytes]) -> io::Result<()> {
     let mut slices = Vec::from_iter(blocks.iter().map(|block| IoSlice::new(block)));
     let mut remaining = &mut slices[..];
     while !remaining.is_empty() {
@@ -156,7 +156,10 @@ pub async fn download_file(
     }
     let (mode, modified) = (entry.mode & PERMISSION_BITS, entry.modified);
     let (staged, file) = write_locally(local, move || directory.stage_file(mode)).await?;
-    let file = copy_content(client, remote, entry, file, local).await?;
+    let file = match staged.is_anonymous() && entry.size > WRITEBACK_BYTES {
+        true => Box::pin(copy_content_in_parallel(client, remote, entry, file, local)).await?,
+        false => copy_content(client, remote, entry, file, local).await?,
+    };
     write_locally(local, move || {
         file.set_modified(modified.into())?;
         staged.publish(&file, &name)

@@ -80,7 +80,7 @@ impl LocalDirectory {
 
     /// Creates a file with `mode`, less the umask, that has no name until it is published.
     pub fn stage_file(self, mode: u32) -> io::Result<(StagedFile, File)> {
-        let (flags, mode) = (OFlags::WRONLY | OFlags::CLOEXEC, Mode::from(mode));
+        let (flags, mode) = (OFlags::RDWR | OFlags::CLOEXEC, Mode::from(mode));
         // Not even SIGKILL leaves an anonymous file behind, but NFS and FAT have none.
         let (file, temporary_name) = match openat(&self.0, ".", flags | OFlags::TMPFILE, mode) {
             Ok(file) => (file, None),
@@ -110,6 +110,11 @@ pub struct StagedFile {
 }
 
 impl StagedFile {
+    /// Returns whether the file has no name. Only local file systems with sparse files permit that.
+    pub fn is_anonymous(&self) -> bool {
+        self.temporary_name.is_none()
+    }
+
     /// Fsyncs `file` and gives it `name`, replacing any file or link of that name atomically.
     pub fn publish(mut self, file: &File, name: &OsStr) -> io::Result<()> {
         file.sync_data()?;

@@ -5,6 +5,7 @@ mod comparison;
 mod destination;
 mod download;
 mod local_directory;
+mod parallel_copy;
 mod replacement;
 mod summary;
 mod upload;
