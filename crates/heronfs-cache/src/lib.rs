@@ -10,6 +10,7 @@ mod extent;
 mod protocol;
 mod record;
 mod server;
+mod shared_records;
 
 pub use client::{CacheError, CachedExchange, CachedStream, SourceStatistics};
 pub use protocol::CacheStatus;

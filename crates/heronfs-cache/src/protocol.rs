@@ -16,6 +16,10 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 /// The server closes a connection whose client neither requests nor accepts a block for this long,
 /// unless its read-ahead is still arriving.
 pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The most extents that a client may push beyond the received ones.
+pub(crate) const MAX_PUSHED_EXTENTS: usize = 4096;
+/// The limit until [`Reply::SharedMemory`] has shown that the server is not of release 0.2.0.
+pub(crate) const INITIAL_PUSHED_EXTENTS: usize = 128;
 /// The most blocks in one [`Reply::Blocks`].
 pub(crate) const MAX_BATCH_BLOCKS: usize = 16;
 
@@ -26,6 +30,9 @@ pub(crate) enum Request {
     Open {
         block_count: u64,
         is_warming: bool,
+        /// The client knows [`Reply::SharedMemory`].
+        #[serde(default)]
+        accepts_shared_memory: bool,
     },
     /// Appends an extent to the stream.
     Push(Extent),
@@ -46,6 +53,9 @@ pub(crate) struct Limits {
     pub send_count: u64,
     /// The server may fetch these.
     pub fetch_count: u64,
+    /// The client has copied these, so their slots in the shared memory are free.
+    #[serde(default)]
+    pub received_count: u64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -63,6 +73,13 @@ pub(crate) enum Reply {
     Denied(String),
     Status(CacheStatus),
     ByteCount(u64),
+    /// Precedes the blocks of a long stream. One byte with the descriptor of the memory follows.
+    SharedMemory,
+    /// Like [`Self::Blocks`], but each record is in one of the `slots` of that memory.
+    SharedBlocks {
+        origins: Vec<Origin>,
+        slots: Vec<u8>,
+    },
 }
 
 /// The state of a host's cache. The counters start with its process.

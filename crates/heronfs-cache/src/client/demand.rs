@@ -13,6 +13,8 @@ use crate::protocol::Limits;
 pub(super) struct Demand {
     /// The first starts at the next block.
     pub extents: VecDeque<Extent>,
+    /// The number of extents before those.
+    pub finished_extent_count: usize,
     pub limits: Limits,
     pub received_count: u64,
     pub consumed_count: u64,
@@ -28,8 +30,14 @@ impl Demand {
 
     /// Returns the number of blocks, from the start of the stream, that the cache may send.
     pub fn get_due_count(&self) -> u64 {
-        let unreceived_count: u64 = self.extents.iter().map(|it| it.blocks.len() as u64).sum();
-        self.limits.send_count.min(self.received_count + unreceived_count)
+        let mut end = self.received_count;
+        for extent in &self.extents {
+            end += extent.blocks.len() as u64;
+            if end >= self.limits.send_count {
+                break;
+            }
+        }
+        self.limits.send_count.min(end)
     }
 
     /// Returns whether the cache has anything to fetch.
@@ -63,38 +71,47 @@ impl Demand {
         self.received_count += u64::from(block_count);
         let extent = self.extents.pop_front().expect("the blocks were selected");
         let remaining = extent.blocks.start + block_count..extent.blocks.end;
-        if !remaining.is_empty() {
-            self.extents.push_front(slice_extent(&extent, remaining, chunk_size));
+        match remaining.is_empty() {
+            true => self.finished_extent_count += 1,
+            false => self.extents.push_front(slice_extent(&extent, remaining, chunk_size)),
         }
     }
 }
 
 /// The part of a [`Demand`] that one transfer has passed on.
 pub(super) struct Forwarded {
-    /// The stream's block at which the transfer has started, and the one after its last extent.
+    /// The stream's block at which the transfer has started.
     start: u64,
-    end: u64,
+    /// Counted from the start of the stream.
+    extent_count: usize,
     limits: Limits,
 }
 
 impl Forwarded {
     pub fn new(demand: &Demand) -> Self {
-        let start = demand.received_count;
-        Self { start, end: start, limits: Limits::default() }
+        let (start, extent_count) = (demand.received_count, demand.finished_extent_count);
+        Self { start, extent_count, limits: Limits::default() }
     }
 
-    /// Returns the new extents, and the limits relative to the transfer's start if they changed.
-    pub fn take_changes(&mut self, demand: &Demand) -> (Vec<Extent>, Option<Limits>) {
-        let (mut position, mut extents) = (demand.received_count, Vec::new());
-        for extent in &demand.extents {
-            extents.extend((position >= self.end).then(|| extent.clone()));
-            position += extent.blocks.len() as u64;
-        }
-        self.end = position;
-        let limits = Limits {
+    /// Returns the new ones among the first `max_extent_count` extents, and the limits relative to the
+    /// transfer's start if they changed.
+    pub fn take_changes(
+        &mut self,
+        demand: &Demand,
+        max_extent_count: usize,
+    ) -> (Vec<Extent>, Option<Limits>) {
+        let first_index = self.extent_count.saturating_sub(demand.finished_extent_count);
+        let indexes = first_index..demand.extents.len().min(max_extent_count).max(first_index);
+        self.extent_count += indexes.len();
+        let mut limits = Limits {
             send_count: demand.limits.send_count.saturating_sub(self.start),
             fetch_count: demand.limits.fetch_count.saturating_sub(self.start),
+            ..self.limits
         };
-        (extents, (std::mem::replace(&mut self.limits, limits) != limits).then_some(limits))
+        let is_changed = limits != self.limits;
+        // This alone is not worth a request.
+        limits.received_count = demand.received_count - self.start;
+        self.limits = limits;
+        (demand.extents.range(indexes).cloned().collect(), is_changed.then_some(limits))
     }
 }

@@ -5,8 +5,8 @@ mod records;
 
 use std::convert::Infallible;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -14,7 +14,8 @@ use futures::future::BoxFuture;
 use heronfs_exchange::{
     Block, BlockId, DeliveredBlock, Extent, Locator, Origin, Scheduler, StreamEvent,
 };
-use heronfs_proto::{BootTime, PeerId};
+use heronfs_memory::SharedMemory;
+use heronfs_proto::{BlobId, BootTime, Capability, PeerId};
 use rustix::net::{RecvFlags, recv};
 use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::UnixStream;
@@ -22,11 +23,15 @@ use tokio::net::unix::{ReadHalf, WriteHalf};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, timeout_at};
 
-use self::records::{receive_records, verify_records};
+use self::records::{copy_records, receive_records, verify_records};
 use super::connector::Dial;
 use super::demand::{Demand, Forwarded};
 use super::{SharedState, describe_unexpected_reply};
-use crate::protocol::{MAX_BATCH_BLOCKS, Reply, Request, encode_frame, read_frame};
+use crate::protocol::{
+    INITIAL_PUSHED_EXTENTS, MAX_BATCH_BLOCKS, MAX_PUSHED_EXTENTS, Reply, Request, encode_frame,
+    read_frame,
+};
+use crate::shared_records::receive_memory;
 
 /// The cache has failed if it sends no heartbeat for this long.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -43,6 +48,9 @@ enum Failure {
     #[error("blocks {:?} of blob {} failed verification", .0.blocks, .0.segment_id.blob_id)]
     Corrupt(Box<Extent>),
 }
+
+/// Set once the cache has sent it on the present connection.
+type MemoryCell = OnceLock<Arc<SharedMemory>>;
 
 /// Blocks that have arrived.
 struct Batch {
@@ -123,12 +131,12 @@ impl Transfer {
     async fn use_connection(&self, dial: Dial) -> Result<(), Failure> {
         let mut connection = self.shared.connector.finish_dial(dial).await?;
         let (mut reader, mut writer) = connection.socket.split();
-        let (batch_sender, batches) = mpsc::unbounded_channel();
+        let ((batch_sender, batches), memory) = (mpsc::unbounded_channel(), MemoryCell::new());
         let is_reusable = tokio::select! {
             biased;
-            result = self.send_requests(&mut writer, connection.delegate_id) => result?,
+            result = self.send_requests(&mut writer, connection.delegate_id, &memory) => result?,
             extent = self.deliver_batches(batches) => return Err(Failure::Corrupt(extent.into())),
-            Err(error) = self.receive_batches(&mut reader, &mut connection.used_at, batch_sender) => {
+            Err(error) = self.receive_batches(&mut reader, &mut connection.used_at, batch_sender, &memory) => {
                 return Err(error.into());
             }
         };
@@ -143,20 +151,33 @@ impl Transfer {
         &self,
         writer: &mut WriteHalf<'_>,
         delegate_id: Option<PeerId>,
+        memory: &MemoryCell,
     ) -> io::Result<bool> {
-        let delegate_extent = |mut extent: Extent| {
+        // A striped file has an extent for each chunk, and a delegation costs a signature.
+        let mut last_delegation: Option<((BlobId, Capability), Capability)> = None;
+        let mut delegate_extent = |mut extent: Extent| {
             if let Some(delegate_id) = delegate_id {
-                let (network, blob_id) =
-                    (&self.shared.connector.network, extent.segment_id.blob_id);
-                extent.capability =
-                    network.delegate_capability(extent.capability, delegate_id, blob_id);
+                let (network, key) = (
+                    &self.shared.connector.network,
+                    (extent.segment_id.blob_id, extent.capability),
+                );
+                last_delegation.take_if(|(last_key, _)| *last_key != key);
+                let (_, delegated) = last_delegation.get_or_insert_with(|| {
+                    (key.clone(), network.delegate_capability(key.1, delegate_id, key.0))
+                });
+                extent.capability = delegated.clone();
             }
             extent
         };
         let (mut changes, mut output) = (self.demand.subscribe(), Vec::new());
         let mut forwarded = Forwarded::new(&changes.borrow());
         let is_warming = self.shared.is_warming.load(Ordering::Relaxed);
-        encode_frame(&Request::Open { block_count: self.block_count, is_warming }, &mut output);
+        let open = Request::Open {
+            block_count: self.block_count,
+            is_warming,
+            accepts_shared_memory: true,
+        };
+        encode_frame(&open, &mut output);
         loop {
             {
                 let demand = changes.borrow_and_update();
@@ -166,8 +187,9 @@ impl Transfer {
                 if !demand.is_block_due() && (demand.is_closed || !demand.has_work()) {
                     break;
                 }
-                let (extents, limits) = forwarded.take_changes(&demand);
-                let requests = extents.into_iter().map(delegate_extent).map(Request::Push);
+                let max_count = memory.get().map_or(INITIAL_PUSHED_EXTENTS, |_| MAX_PUSHED_EXTENTS);
+                let (extents, limits) = forwarded.take_changes(&demand, max_count);
+                let requests = extents.into_iter().map(&mut delegate_extent).map(Request::Push);
                 for request in requests.chain(limits.map(Request::Advance)) {
                     encode_frame(&request, &mut output);
                 }
@@ -185,6 +207,7 @@ impl Transfer {
         reader: &mut ReadHalf<'_>,
         used_at: &mut BootTime,
         batches: mpsc::UnboundedSender<Batch>,
+        memory: &MemoryCell,
     ) -> io::Result<Infallible> {
         let (chunk_size, mut position) =
             (self.shared.chunk_size, self.demand.borrow().received_count);
@@ -194,15 +217,24 @@ impl Transfer {
                 () = self.wait_until(|demand| position < demand.get_due_count()) => {}
                 error = wait_for_end_of_file(reader.as_ref()) => return Err(error),
             }
-            let (extent, origins) = self.receive_batch_header(reader, position).await?;
-            let silence_timeout = self.get_timeout(SILENCE_TIMEOUT);
-            let records = receive_records(reader.as_ref(), &extent, silence_timeout).await?;
-            (*used_at, position) = (BootTime::now(), position + origins.len() as u64);
+            let (extent, origins, slots) =
+                self.receive_batch_header(reader, position, memory).await?;
             let expected = extent.clone();
-            let mut verification =
-                async move { verify_records(records, &expected, chunk_size) }.boxed();
-            // Hits arrive faster than one core can both receive and hash them.
-            if origins == [Origin::Cache; MAX_BATCH_BLOCKS] {
+            let mut verification = match slots.zip(memory.get().cloned()) {
+                Some((slots, memory)) => async move {
+                    verify_records(copy_records(&memory, &slots, &expected), &expected, chunk_size)
+                }
+                .boxed(),
+                None => {
+                    let silence_timeout = self.get_timeout(SILENCE_TIMEOUT);
+                    let records =
+                        receive_records(reader.as_ref(), &extent, silence_timeout).await?;
+                    async move { verify_records(records.into_iter().map(Some), &expected, chunk_size) }.boxed()
+                }
+            };
+            (*used_at, position) = (BootTime::now(), position + origins.len() as u64);
+            // Full batches can arrive faster than one core can hash them.
+            if origins.len() == MAX_BATCH_BLOCKS {
                 verification = tokio::spawn(verification).map(Result::unwrap_or_default).boxed();
             }
             let _ = batches.send(Batch { extent, origins, verification });
@@ -229,11 +261,13 @@ impl Transfer {
         std::future::pending().await
     }
 
+    /// Returns the blocks of the next batch, their origins, and their slots if they are in `memory`.
     async fn receive_batch_header(
         &self,
         reader: &mut ReadHalf<'_>,
         position: u64,
-    ) -> io::Result<(Extent, Vec<Origin>)> {
+        memory: &MemoryCell,
+    ) -> io::Result<(Extent, Vec<Origin>, Option<Vec<u8>>)> {
         let stall_timeout = self.get_timeout(self.shared.timeout.mul_f64(STALL_TIMEOUT_SHARE));
         let mut deadline = Instant::now() + stall_timeout;
         let reply = loop {
@@ -249,18 +283,31 @@ impl Transfer {
                     self.send_event(StreamEvent::Progress);
                 }
                 Reply::Heartbeat { .. } => {}
+                Reply::SharedMemory if memory.get().is_none() => {
+                    let received = timeout_at(frame_deadline, receive_memory(reader.as_ref()));
+                    let _ = memory.set(Arc::new(received.await??));
+                    // More extents may be pushed now.
+                    self.demand.send_modify(|_| {});
+                }
                 reply => break reply,
             }
         };
-        let demand = self.demand.borrow();
-        if let Reply::Blocks(origins) = &reply
-            && origins.len() <= MAX_BATCH_BLOCKS
-            && let Some(extent) =
-                demand.select_blocks(position, origins.len() as u32, self.shared.chunk_size)
-        {
-            return Ok((extent, origins.clone()));
-        }
-        Err(describe_unexpected_reply(&reply))
+        let (origins, slots) = match &reply {
+            Reply::Blocks(origins) => (origins, None),
+            Reply::SharedBlocks { origins, slots }
+                if slots.len() == origins.len() && memory.get().is_some() =>
+            {
+                (origins, Some(slots.clone()))
+            }
+            _ => return Err(describe_unexpected_reply(&reply)),
+        };
+        let extent = self.demand.borrow().select_blocks(
+            position,
+            origins.len() as u32,
+            self.shared.chunk_size,
+        );
+        let extent = extent.filter(|_| origins.len() <= MAX_BATCH_BLOCKS);
+        Ok((extent.ok_or_else(|| describe_unexpected_reply(&reply))?, origins.clone(), slots))
     }
 
     fn send_event(&self, event: StreamEvent) {

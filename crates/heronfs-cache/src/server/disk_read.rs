@@ -16,6 +16,10 @@ const DISK_RETRY_DELAY: Duration = Duration::from_secs(3);
 /// A run is assumed to stay in the page cache for this long after a check.
 pub(super) const RESIDENCE_TIME: Duration = Duration::from_secs(1);
 
+/// The link has shown its rate once the cache has fetched this much. Until then, it counts as 1 Gbit/s.
+const MIN_MEASURED_BYTES: u64 = 4 << 20;
+const DEFAULT_LINK_RATE: f64 = 125e6;
+
 /// Consecutive records in the file of a chunk.
 #[derive(Clone)]
 pub(super) struct StoredRun {
@@ -49,6 +53,20 @@ impl HostCache {
 
     pub(super) fn record_disk_timeout(&self) {
         *self.disk_retry_at.lock() = BootTime::now() + DISK_RETRY_DELAY;
+    }
+
+    /// A disk that has recovered counts as fast at once, because a slow one gets few reads.
+    pub(super) fn record_chunk_read_time(&self, read_time: Duration) {
+        let mut estimate = self.chunk_read_time.lock();
+        *estimate =
+            Some(estimate.map_or(read_time, |it| ((it + read_time) / 2).min(2 * read_time)));
+    }
+
+    /// Returns the bytes per second that the network can deliver.
+    pub(super) fn estimate_link_rate(&self) -> f64 {
+        let rate = self.host.get_link_capacity() as f64;
+        let is_measured = rate > 0.0 && self.counters.lock().miss_bytes >= MIN_MEASURED_BYTES;
+        if is_measured { rate } else { rate.max(DEFAULT_LINK_RATE) }
     }
 
     /// Opens `range` of a chunk's file. Returns `None` if that fails or is slow.

@@ -120,6 +120,8 @@ pub struct HostCache {
     counters: Mutex<CacheStatus>,
     /// The disk is not read before this time, because an access has timed out.
     disk_retry_at: Mutex<BootTime>,
+    /// The recent time of the disk for one chunk of this host's streams.
+    chunk_read_time: Mutex<Option<Duration>>,
     downloaded: Notify,
     reader_permits: Semaphore,
     uplink: Uplink,
@@ -150,6 +152,7 @@ impl HostCache {
             write_queue: WriteQueue::default(),
             counters: Mutex::default(),
             disk_retry_at: Mutex::default(),
+            chunk_read_time: Mutex::default(),
             downloaded: Notify::new(),
             reader_permits: Semaphore::new(sharing::MAX_SERVED_READERS),
             uplink: Uplink::default(),

@@ -14,7 +14,7 @@ use tokio::net::UnixStream;
 use tokio::time::{sleep, timeout};
 
 use super::HostCache;
-use super::stream::serve_stream;
+use super::stream::{StreamOptions, serve_stream};
 use crate::protocol::{IDLE_TIMEOUT, Reply, Request, read_frame, write_frame};
 
 /// Holds a whole batch, unless `net.core.wmem_max` is lower.
@@ -58,9 +58,10 @@ impl HostCache {
         let mut reader = BufReader::new(reader);
         loop {
             match timeout(IDLE_TIMEOUT, read_frame(&mut reader)).await?? {
-                Request::Open { block_count, is_warming } => {
+                Request::Open { block_count, is_warming, accepts_shared_memory } => {
+                    let options = StreamOptions { block_count, is_warming, accepts_shared_memory };
                     let socket = (&mut reader, &mut writer);
-                    serve_stream(self, client, block_count, is_warming, socket).await?;
+                    serve_stream(self, client, options, socket).await?;
                 }
                 request => {
                     let reply = self.run_command(client, request).await;

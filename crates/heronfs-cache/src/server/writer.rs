@@ -8,15 +8,22 @@ use std::time::Duration;
 
 use heronfs_exchange::Block;
 use heronfs_memory::write_back;
-use heronfs_proto::ChunkId;
+use heronfs_proto::{BootTime, ChunkId};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, watch};
+use tokio::sync::watch;
 
 use super::{DiskAccess, HostCache, Store};
 
 /// Further blocks are not admitted while this many (64 MiB) wait for the page cache.
 const MAX_PENDING_BLOCKS: u64 = 1024;
-/// Lets most chunks become complete, so that each is written in one piece.
+/// A stream that fills that queue is faster than the page cache, and needs the processor itself. So
+/// nothing is admitted for this long, which also keeps the cached blocks of a chunk together.
+const OVERFLOW_PAUSE: Duration = Duration::from_millis(250);
+/// Nothing is admitted while this much awaits the disk. The kernel would write it regardless of the
+/// disk's queue, and throttle the host's other writers.
+const MAX_DIRTY_BYTES: u64 = 1 << 30;
+/// Lets most chunks become complete, so that each is written in one piece. It ends early at a quarter
+/// of [`MAX_DIRTY_BYTES`].
 const WRITEBACK_DELAY: Duration = Duration::from_secs(2);
 
 /// Consecutive blocks of one chunk.
@@ -40,14 +47,22 @@ struct PendingWrites {
     /// The totals of the blocks that were queued, and of those that were processed.
     queued_count: u64,
     finished_count: u64,
+    paused_until: BootTime,
+}
+
+#[derive(Clone, Copy, Default)]
+struct DirtyChunk {
+    byte_count: u64,
+    is_warming: bool,
 }
 
 #[derive(Default)]
 pub(super) struct WriteQueue {
     pending: watch::Sender<PendingWrites>,
-    /// The chunks that await writeback, and whether each is being warmed.
-    dirty_chunks: Mutex<BTreeMap<ChunkId, bool>>,
-    dirtied: Notify,
+    /// The chunks whose writeback has not started.
+    dirty_chunks: Mutex<BTreeMap<ChunkId, DirtyChunk>>,
+    /// The total of the chunks whose writeback has not ended.
+    dirty_bytes: watch::Sender<u64>,
 }
 
 impl WriteQueue {
@@ -65,7 +80,7 @@ impl HostCache {
             |each: &PendingWrites| each.queued_count - each.finished_count < MAX_PENDING_BLOCKS;
         if write.is_warming {
             let _ = pending.subscribe().wait_for(has_capacity).await;
-        } else if self.host.is_disk_busy() || !has_capacity(&pending.borrow()) {
+        } else if !self.may_admit(has_capacity) {
             return self.counters.lock().skipped_bytes += write.count_bytes();
         }
         pending.send_modify(|pending| {
@@ -74,48 +89,75 @@ impl HostCache {
         });
     }
 
+    fn may_admit(&self, has_capacity: impl Fn(&PendingWrites) -> bool) -> bool {
+        let (queue, now) = (&self.write_queue, BootTime::now());
+        queue.pending.send_if_modified(|pending| {
+            if !has_capacity(pending) {
+                pending.paused_until = now + OVERFLOW_PAUSE;
+            }
+            false
+        });
+        queue.pending.borrow().paused_until <= now
+            && *queue.dirty_bytes.borrow() < MAX_DIRTY_BYTES
+            && !self.host.is_disk_busy()
+    }
+
     pub(super) async fn run_writer(&self) {
-        let WriteQueue { pending, dirty_chunks, dirtied } = &self.write_queue;
+        let WriteQueue { pending, dirty_chunks, dirty_bytes } = &self.write_queue;
         loop {
             let _ = pending.subscribe().wait_for(|pending| !pending.writes.is_empty()).await;
             let (mut writes, mut queued_count) = (Vec::new(), 0);
             pending.send_modify(|pending| {
                 (writes, queued_count) = (std::mem::take(&mut pending.writes), pending.queued_count)
             });
-            let chunks: Vec<_> =
-                writes.iter().map(|each| (each.chunk_id, each.is_warming)).collect();
+            let chunks: Vec<_> = writes
+                .iter()
+                .map(|each| (each.chunk_id, each.count_bytes(), each.is_warming))
+                .collect();
             let failed_bytes = self.access_store(move |store| apply_writes(store, writes)).await;
             self.counters.lock().skipped_bytes += failed_bytes;
-            for (chunk_id, is_warming) in chunks {
-                *dirty_chunks.lock().entry(chunk_id).or_default() |= is_warming;
+            for (chunk_id, byte_count, is_warming) in chunks {
+                let mut dirty_chunks = dirty_chunks.lock();
+                let chunk = dirty_chunks.entry(chunk_id).or_default();
+                chunk.byte_count += byte_count;
+                chunk.is_warming |= is_warming;
+                dirty_bytes.send_modify(|total_bytes| *total_bytes += byte_count);
             }
-            dirtied.notify_one();
             pending.send_modify(|pending| pending.finished_count = queued_count);
         }
     }
 
     pub(super) async fn run_writeback(&self) {
+        let WriteQueue { dirty_chunks, dirty_bytes, .. } = &self.write_queue;
+        let wait_for_bytes =
+            async |count| drop(dirty_bytes.subscribe().wait_for(|&it| it > count).await);
         loop {
-            self.write_queue.dirtied.notified().await;
-            tokio::time::sleep(WRITEBACK_DELAY).await;
-            let dirty_chunks = std::mem::take(&mut *self.write_queue.dirty_chunks.lock());
-            for (chunk_id, is_warming) in dirty_chunks {
-                if self.host.is_disk_busy() && !is_warming {
-                    let removal = self.access_store(move |store| store.remove_chunk(chunk_id));
-                    let removed_bytes = removal.await;
-                    self.counters.lock().skipped_bytes += removed_bytes;
-                    continue;
-                }
-                let store = self.store.clone();
-                let write_chunk = move || {
-                    if store.open_chunk(chunk_id, 0).is_some_and(|file| write_back(&file).is_err())
-                    {
-                        store.remove_chunk(chunk_id);
-                    }
-                };
-                self.host.run_disk_job(DiskAccess::Write, Box::new(write_chunk)).await;
+            wait_for_bytes(0).await;
+            let _ =
+                tokio::time::timeout(WRITEBACK_DELAY, wait_for_bytes(MAX_DIRTY_BYTES / 4)).await;
+            let chunks = std::mem::take(&mut *dirty_chunks.lock());
+            for (chunk_id, DirtyChunk { byte_count, is_warming }) in chunks {
+                // A later write can have warmed the chunk.
+                let is_warming = is_warming
+                    || dirty_chunks.lock().get(&chunk_id).is_some_and(|it| it.is_warming);
+                self.write_back_chunk(chunk_id, is_warming).await;
+                dirty_bytes.send_modify(|total_bytes| *total_bytes -= byte_count);
             }
         }
+    }
+
+    async fn write_back_chunk(&self, chunk_id: ChunkId, is_warming: bool) {
+        if self.host.is_disk_busy() && !is_warming {
+            let removed_bytes = self.access_store(move |store| store.remove_chunk(chunk_id)).await;
+            return self.counters.lock().skipped_bytes += removed_bytes;
+        }
+        let store = self.store.clone();
+        let write_chunk = move || {
+            if store.open_chunk(chunk_id, 0).is_some_and(|file| write_back(&file).is_err()) {
+                store.remove_chunk(chunk_id);
+            }
+        };
+        self.host.run_disk_job(DiskAccess::Write, Box::new(write_chunk)).await;
     }
 }
 
@@ -125,9 +167,9 @@ fn apply_writes(store: &Store, writes: Vec<Write>) -> u64 {
         store.update_capacity()?;
         store.write_blocks(write.chunk_id, write.first_leaf, &write.blocks)
     };
-    let has_failed = |write: &&Write| {
-        let log_error = |error: &_| tracing::debug!(%error, "cannot write to the cache");
-        apply_write(write).inspect_err(log_error).is_err()
-    };
-    writes.iter().filter(has_failed).map(Write::count_bytes).sum()
+    let log_error = |error: &_| tracing::debug!(%error, "cannot write to the cache");
+    // Each write frees its blocks at once.
+    let failed =
+        writes.into_iter().filter(|write| apply_write(write).inspect_err(log_error).is_err());
+    failed.map(|write| write.count_bytes()).sum()
 }

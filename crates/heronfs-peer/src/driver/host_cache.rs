@@ -1,7 +1,7 @@
 //! Runs the cache of this peer's host.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -13,6 +13,7 @@ use heronfs_proto::control::Answer;
 use heronfs_proto::index::{BlobStatus, Consistency, IndexRequest, IndexResponse, Query, Reply};
 use heronfs_proto::{BlobId, BootTime, VolumeId};
 use heronfs_routing::{Group, IndexCall, Lookup, Procedure, Router};
+use tokio::runtime::{Builder, Handle, Runtime};
 
 use super::data_plane::DataPlane;
 use crate::repair_rate::Direction;
@@ -22,6 +23,8 @@ const CACHE_DIRECTORY: &str = "cache";
 /// A chunk that the cache reads or writes delays the next reader by up to its own time. Above this
 /// load of the disk, that would be frequent.
 const MAX_BUSY_FRACTION: f64 = 0.4;
+/// Each receives over 1 GB/s.
+const MAX_FETCH_WORKER_COUNT: usize = 6;
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// The interval grows with the cluster, so that the request rate at an index group does not.
 const SWEEP_INTERVAL_PER_PEER: Duration = Duration::from_millis(250);
@@ -31,6 +34,18 @@ pub(super) struct PeerHost {
     plane: Arc<DataPlane>,
     pool: ControlPool,
     router: Router,
+}
+
+/// Returns the threads that decrypt and verify the cache's fetches. Only a host that reads starts them.
+fn start_fetch_workers() -> Option<Handle> {
+    static RUNTIME: OnceLock<Option<Runtime>> = OnceLock::new();
+    let build_runtime = || {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let mut builder = Builder::new_multi_thread();
+        builder.thread_name("cache").worker_threads(core_count.min(MAX_FETCH_WORKER_COUNT));
+        builder.enable_all().build().ok()
+    };
+    RUNTIME.get_or_init(build_runtime).as_ref().map(|runtime| runtime.handle().clone())
 }
 
 /// Starts the cache on the current runtime, unless it is off or its directory is unusable. It makes
@@ -52,6 +67,7 @@ pub(super) fn start_cache(
     };
     let exchange_config = ExchangeConfig { zone: config.zone.clone(), share_address: None };
     let exchange = Arc::new(Exchange::new(pool.clone(), exchange_config));
+    exchange.set_worker_factory(start_fetch_workers);
     if config.is_sharing {
         exchange.set_cache_address(bound_address);
     }

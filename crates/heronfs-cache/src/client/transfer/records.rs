@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use heronfs_exchange::{Block, Extent};
-use heronfs_memory::BlockBuffer;
+use heronfs_memory::{BlockBuffer, SharedMemory};
 use heronfs_proto::hash_tree::{evaluate_proof, hash_block};
 use heronfs_proto::{BLOCK_BYTES, ChunkSize};
 use tokio::net::UnixStream;
@@ -13,6 +13,7 @@ use tokio::time::timeout;
 
 use crate::extent::{count_data_bytes, get_hash_index};
 use crate::record::{HEADER_BYTES, Header, decode_block};
+use crate::shared_records::get_slot_offset;
 
 /// An unverified block.
 pub(super) struct Record {
@@ -21,18 +22,36 @@ pub(super) struct Record {
     length: usize,
 }
 
+impl Record {
+    fn allocate(extent: &Extent, index: u32) -> io::Result<Self> {
+        let length = count_data_bytes(extent, &(index..index + 1));
+        Ok(Self { header: [0; HEADER_BYTES], buffer: BlockBuffer::allocate()?, length })
+    }
+}
+
+/// Copies the records of the blocks of `extent` from their `slots`. Each is then hashed while the
+/// processor's cache has it.
+pub(super) fn copy_records(
+    memory: &SharedMemory,
+    slots: &[u8],
+    extent: &Extent,
+) -> impl Iterator<Item = Option<Record>> {
+    slots.iter().zip(extent.blocks.clone()).map(|(&slot, index)| {
+        let (mut record, offset) = (Record::allocate(extent, index).ok()?, get_slot_offset(slot));
+        memory.read_bytes(offset, &mut record.header)?;
+        memory.read_bytes(offset + HEADER_BYTES, &mut record.buffer.as_mut()[..record.length])?;
+        Some(record)
+    })
+}
+
 /// Reads the records of the blocks of `extent`. Fails if no byte arrives for `silence_timeout`.
 pub(super) async fn receive_records(
     socket: &UnixStream,
     extent: &Extent,
     silence_timeout: Duration,
 ) -> io::Result<Vec<Record>> {
-    let allocate_record = |index: u32| {
-        let length = count_data_bytes(extent, &(index..index + 1));
-        Ok(Record { header: [0; HEADER_BYTES], buffer: BlockBuffer::allocate()?, length })
-    };
-    let mut records: Vec<_> =
-        extent.blocks.clone().map(allocate_record).collect::<io::Result<_>>()?;
+    let records = extent.blocks.clone().map(|index| Record::allocate(extent, index));
+    let mut records = records.collect::<io::Result<Vec<_>>>()?;
     let mut slices = Vec::from_iter(records.iter_mut().flat_map(|record| {
         [&mut record.header[..], &mut record.buffer.as_mut()[..record.length]].map(IoSliceMut::new)
     }));
@@ -51,11 +70,12 @@ pub(super) async fn receive_records(
 
 /// Returns the blocks of `extent` from their `records`, if all have the hashes of the index.
 pub(super) fn verify_records(
-    records: Vec<Record>,
+    records: impl Iterator<Item = Option<Record>>,
     extent: &Extent,
     chunk_size: ChunkSize,
 ) -> Option<Vec<Block>> {
-    let verify_record = |(Record { header, buffer, length }, index): (Record, u32)| {
+    let verify_record = |(record, index): (Option<Record>, u32)| {
+        let Record { header, buffer, length } = record?;
         // A cache counts a short block by its length, so it must not keep a whole buffer.
         let data = match length {
             BLOCK_BYTES => buffer.freeze(),
@@ -69,5 +89,5 @@ pub(super) fn verify_records(
             && chunk_hash == extent.chunk_hashes[get_hash_index(extent, index, chunk_size)];
         is_valid.then_some(block)
     };
-    records.into_iter().zip(extent.blocks.clone()).map(verify_record).collect()
+    records.zip(extent.blocks.clone()).map(verify_record).collect()
 }

@@ -1,47 +1,50 @@
 //! Serves one stream of a local client, from cache files and from the network.
 //!
 //! Five loops run concurrently. `receive_requests` passes extents to `plan_runs`, which divides
-//! them into stored and missing runs as the read-ahead reaches them. `load_runs` reads stored runs
+//! them into stored and missing runs as the read-ahead reaches them. `prepare_runs` reads stored runs
 //! from the disk, `receive_blocks` admits the blocks of the missing runs, and `send_runs` sends all
 //! runs in order.
 
 mod planning;
+mod sending;
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
-use std::io::{self, IoSlice};
+use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
 
 use heronfs_exchange::{
-    Block, BlockId, BlockStream, DeliveredBlock, Extent, MAX_READ_AHEAD_BLOCKS, Origin, Scheduler,
+    Block, BlockId, BlockStream, DeliveredBlock, Extent, MAX_READ_AHEAD_BLOCKS, Scheduler,
     StreamEvent,
 };
-use heronfs_proto::{BootTime, Identity};
-use tokio::io::{AsyncWriteExt, BufReader, Interest};
+use heronfs_proto::Identity;
+use tokio::io::BufReader;
 use tokio::net::unix::{ReadHalf, WriteHalf};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
+use self::planning::{PendingRun, PreparedRun};
+use self::sending::Sender;
 use super::HostCache;
-use super::disk_read::{DISK_TIMEOUT, StoredRun};
 use super::writer::Write;
-use crate::extent::{count_data_bytes, is_valid_extent};
+use crate::extent::is_valid_extent;
 use crate::protocol::{
-    IDLE_TIMEOUT, Limits, MAX_BATCH_BLOCKS, Reply, Request, encode_frame, read_frame, write_frame,
+    IDLE_TIMEOUT, Limits, MAX_BATCH_BLOCKS, MAX_PUSHED_EXTENTS, Request, read_frame,
 };
-use crate::record::{count_record_bytes, encode_header};
+use crate::shared_records::{SharedRecordWriter, UNSHARED_BLOCKS};
 
-const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
-/// Twice as many as a client pushes ahead.
-const MAX_UNPLANNED_EXTENTS: usize = 128;
+/// The fields of [`Request::Open`].
+pub(super) struct StreamOptions {
+    pub block_count: u64,
+    pub is_warming: bool,
+    pub accepts_shared_memory: bool,
+}
 
 /// Consecutive blocks within one chunk.
 struct Run {
     extent: Extent,
-    /// `None` if the blocks come from the exchange.
-    stored: Option<StoredRun>,
-    planned_at: BootTime,
+    /// Otherwise the blocks come from [`Stream::fetch`].
+    is_stored: bool,
 }
 
 #[derive(Default)]
@@ -49,9 +52,13 @@ struct State {
     limits: Limits,
     unplanned_extents: VecDeque<Extent>,
     runs: VecDeque<Run>,
-    stored_run_count: usize,
-    /// The stored run that the disk is reading, and the number of blocks before it.
-    load: Option<(StoredRun, u64)>,
+    /// The stored runs, before and after their preparation.
+    pending_runs: VecDeque<PendingRun>,
+    prepared_runs: VecDeque<PreparedRun>,
+    /// The total of `pending_runs`.
+    disk_cost: f64,
+    /// The plan has waited for the first measurement of the disk.
+    has_awaited_disk: bool,
     /// The blocks of the missing runs that have not arrived, and those that are not yet sent.
     missing_ids: VecDeque<BlockId>,
     fetched_blocks: VecDeque<DeliveredBlock>,
@@ -78,8 +85,6 @@ struct Stream<'a> {
     client: &'a Identity,
     is_long: bool,
     is_warming: bool,
-    /// In bytes per second; 0 if unknown.
-    link_capacity: u64,
     fetch: BlockStream,
     /// Whether `fetch` has reported progress since the last heartbeat.
     has_progressed: AtomicBool,
@@ -90,12 +95,14 @@ struct Stream<'a> {
 pub(super) async fn serve_stream(
     cache: &HostCache,
     client: &Identity,
-    block_count: u64,
-    is_warming: bool,
+    StreamOptions { block_count, is_warming, accepts_shared_memory }: StreamOptions,
     (reader, writer): (&mut BufReader<ReadHalf<'_>>, &mut WriteHalf<'_>),
 ) -> io::Result<()> {
-    let link_capacity = cache.host.get_link_capacity();
-    cache.exchange.set_link_capacity(link_capacity);
+    let shared_records = match accepts_shared_memory && block_count > UNSHARED_BLOCKS {
+        true => timeout(IDLE_TIMEOUT, SharedRecordWriter::send_memory(writer)).await??,
+        false => None,
+    };
+    cache.exchange.set_link_capacity(cache.host.get_link_capacity());
     let locator = cache.host.create_locator();
     let fetch = cache.exchange.open_stream(block_count, false, locator);
     let is_long = Scheduler::is_long_stream(block_count);
@@ -104,18 +111,18 @@ pub(super) async fn serve_stream(
         client,
         is_long,
         is_warming,
-        link_capacity,
         fetch,
         has_progressed: AtomicBool::new(false),
         state: Default::default(),
     };
+    let mut sender = Sender { stream: &stream, writer, shared_records };
     let result = tokio::select! {
         biased;
         result = stream.receive_requests(reader) => result,
         never = stream.plan_runs() => match never {},
-        Err(error) = stream.load_runs() => Err(error),
+        never = stream.prepare_runs() => match never {},
         Err(error) = stream.receive_blocks() => Err(error),
-        Err(error) = stream.send_runs(writer) => Err(error),
+        Err(error) = sender.send_runs() => Err(error),
     };
     // `receive_blocks` has not seen the read-ahead of a client that pauses, or the blocks that the
     // reader of a private cache has taken from their common exchange.
@@ -164,7 +171,7 @@ impl Stream<'_> {
             match read_frame(reader).await? {
                 Request::Push(extent)
                     if is_valid_extent(&extent, self.cache.get_chunk_size())
-                        && self.state.borrow().unplanned_extents.len() < MAX_UNPLANNED_EXTENTS =>
+                        && self.state.borrow().unplanned_extents.len() < MAX_PUSHED_EXTENTS =>
                 {
                     self.authorize_extent(&extent)?;
                     self.update_state(|state| {
@@ -189,21 +196,39 @@ impl Stream<'_> {
         }
     }
 
+    /// Returns whether a block has arrived since `received_count` was set, or this sets it first.
+    fn has_received_blocks(&self, received_count: &mut Option<u64>) -> bool {
+        // The read-ahead is only in memory, for other readers and for its admission at the end.
+        if !self.state.borrow().missing_ids.is_empty() {
+            self.cache.downloaded.notify_one();
+        }
+        let new_count = self.fetch.count_received_blocks();
+        let Some(old_count) = received_count.replace(new_count) else { return true };
+        if new_count > old_count {
+            self.record_download();
+        }
+        new_count > old_count
+    }
+
+    async fn receive_batch(&self, fetch: &BlockStream) -> io::Result<Vec<DeliveredBlock>> {
+        loop {
+            match fetch.receive_event().await.ok_or(io::ErrorKind::BrokenPipe)? {
+                StreamEvent::Blocks(blocks) => {
+                    self.record_download();
+                    return Ok(blocks);
+                }
+                // Other sources may deliver, and otherwise the client times out.
+                StreamEvent::Denied(_) => {}
+                StreamEvent::Progress => self.has_progressed.store(true, Ordering::Relaxed),
+            }
+        }
+    }
+
     async fn receive_blocks(&self) -> io::Result<Infallible> {
         loop {
             // The blocks of a stalled client stay in the exchange, which limits their total.
             self.wait_until(|state| state.fetched_blocks.len() < MAX_BATCH_BLOCKS).await;
-            let event = self.fetch.receive_event().await.ok_or(io::ErrorKind::BrokenPipe)?;
-            let blocks = match event {
-                StreamEvent::Blocks(blocks) => blocks,
-                // Other sources may deliver, and otherwise the client times out.
-                StreamEvent::Denied(_) => continue,
-                StreamEvent::Progress => {
-                    self.has_progressed.store(true, Ordering::Relaxed);
-                    continue;
-                }
-            };
-            self.record_download();
+            let blocks = self.receive_batch(&self.fetch).await?;
             let identified_blocks: Vec<_> = self.update_state(|state| {
                 let block_ids = state.missing_ids.drain(..blocks.len());
                 block_ids.zip(blocks.iter().map(|delivered| delivered.block.clone())).collect()
@@ -230,130 +255,5 @@ impl Stream<'_> {
         for write in writes {
             self.cache.admit_blocks(write).await;
         }
-    }
-
-    /// Waits until a block is due and `is_ready` holds, with heartbeats in between.
-    async fn wait_until_sendable(
-        &self,
-        writer: &mut WriteHalf<'_>,
-        is_ready: impl Fn(&State) -> bool,
-    ) -> io::Result<()> {
-        let is_due = |state: &State| state.count_due_blocks() > 0;
-        while let Err(has_progressed) = self.wait_with_timeout(IDLE_TIMEOUT, is_due).await {
-            if !has_progressed {
-                return Err(io::ErrorKind::TimedOut.into());
-            }
-        }
-        while self.wait_with_timeout(HEARTBEAT_INTERVAL, &is_ready).await.is_err() {
-            let has_progressed = self.has_progressed.swap(false, Ordering::Relaxed);
-            let heartbeat =
-                Reply::Heartbeat { has_progressed, is_unreachable: self.fetch.is_unreachable() };
-            timeout(IDLE_TIMEOUT, write_frame(writer, &heartbeat)).await??;
-        }
-        Ok(())
-    }
-
-    /// Waits until `is_ready` holds. After `duration`, the error is whether any block has arrived.
-    async fn wait_with_timeout(
-        &self,
-        duration: Duration,
-        is_ready: impl Fn(&State) -> bool,
-    ) -> Result<(), bool> {
-        // The read-ahead is only in memory, for other readers and for its admission at the end.
-        if !self.state.borrow().missing_ids.is_empty() {
-            self.cache.downloaded.notify_one();
-        }
-        if is_ready(&self.state.borrow()) {
-            return Ok(());
-        }
-        let received_count = self.fetch.count_received_blocks();
-        timeout(duration, self.wait_until(is_ready)).await.map_err(|_| {
-            let has_progressed = self.fetch.count_received_blocks() > received_count;
-            if has_progressed {
-                self.record_download();
-            }
-            has_progressed
-        })
-    }
-
-    async fn send_runs(&self, writer: &mut WriteHalf<'_>) -> io::Result<Infallible> {
-        loop {
-            self.wait_until_sendable(writer, |state| !state.runs.is_empty()).await?;
-            let run = self.update_state(|state| state.runs.pop_front());
-            let mut run = run.expect("only this loop removes runs");
-            if let Some(stored) = &run.stored {
-                self.update_state(|state| state.stored_run_count -= 1);
-                let wait = timeout(DISK_TIMEOUT, self.wait_for_pages(stored, run.planned_at));
-                // The client then connects again, and the run comes from the network.
-                wait.await.inspect_err(|_| self.cache.record_disk_timeout())??;
-            }
-            while !run.extent.blocks.is_empty() {
-                let is_stored = run.stored.is_some();
-                let has_block = |state: &State| is_stored || !state.fetched_blocks.is_empty();
-                self.wait_until_sendable(writer, has_block).await?;
-                self.authorize_extent(&run.extent)?;
-                timeout(IDLE_TIMEOUT, self.send_batch(writer, &mut run)).await??;
-            }
-        }
-    }
-
-    /// Sends the first blocks of `run` and removes them from it.
-    async fn send_batch(&self, writer: &mut WriteHalf<'_>, run: &mut Run) -> io::Result<()> {
-        let (block_count, fetched) = self.update_state(|state| {
-            let due_count = state.count_due_blocks().min(MAX_BATCH_BLOCKS as u64) as usize;
-            let (mut count, mut fetched) = (due_count.min(run.extent.blocks.len()), Vec::new());
-            if run.stored.is_none() {
-                count = count.min(state.fetched_blocks.len());
-                fetched.extend(state.fetched_blocks.drain(..count));
-                state.consumed_count += count as u64;
-            }
-            state.sent_count += count as u64;
-            (count as u32, fetched)
-        });
-        let blocks = run.extent.blocks.start..run.extent.blocks.start + block_count;
-        run.extent.blocks.start = blocks.end;
-        self.advance_fetch();
-        let Some(stored) = &mut run.stored else {
-            return self.send_fetched_blocks(writer, &fetched).await;
-        };
-        self.cache.store.lock_inventory().record_hit(stored.chunk_id, block_count);
-        self.cache.counters.lock().hit_bytes += count_data_bytes(&run.extent, &blocks) as u64;
-        write_frame(writer, &Reply::Blocks(vec![Origin::Cache; blocks.len()])).await?;
-        let (socket, offset) = (writer.as_ref(), &mut stored.range.start);
-        let end = *offset + count_record_bytes(&run.extent, &blocks) as u64;
-        while let length @ 1.. = (end - *offset) as usize {
-            let send_file =
-                || Ok(rustix::fs::sendfile(socket, &*stored.file, Some(offset), length)?);
-            if socket.async_io(Interest::WRITABLE, send_file).await? == 0 {
-                return Err(io::Error::other("a cache file was truncated"));
-            }
-        }
-        Ok(())
-    }
-
-    async fn send_fetched_blocks(
-        &self,
-        writer: &mut WriteHalf<'_>,
-        blocks: &[DeliveredBlock],
-    ) -> io::Result<()> {
-        for DeliveredBlock { block, origin } in blocks {
-            let counters = &mut *self.cache.counters.lock();
-            let is_hit = *origin == Origin::Cache;
-            *(if is_hit { &mut counters.hit_bytes } else { &mut counters.miss_bytes }) +=
-                block.data.len() as u64;
-        }
-        let mut frame = Vec::new();
-        encode_frame(&Reply::Blocks(blocks.iter().map(|each| each.origin).collect()), &mut frame);
-        let headers: Vec<_> = blocks.iter().map(|each| encode_header(&each.block)).collect();
-        let mut slices = vec![IoSlice::new(&frame)];
-        for (header, delivered) in headers.iter().zip(blocks) {
-            slices.extend([IoSlice::new(header), IoSlice::new(&delivered.block.data)]);
-        }
-        let mut remaining = slices.as_mut_slice();
-        while !remaining.is_empty() {
-            let written_bytes = writer.write_vectored(remaining).await?;
-            IoSlice::advance_slices(&mut remaining, written_bytes);
-        }
-        Ok(())
     }
 }

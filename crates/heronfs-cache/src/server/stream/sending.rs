@@ -1,0 +1,206 @@
+//! Sends the runs of a stream in order: a stored one with `sendfile`, and a fetched one through memory.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::io::{self, IoSlice};
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use heronfs_exchange::{BlockId, BlockStream, DeliveredBlock, Extent, Origin};
+use tokio::io::{AsyncWriteExt, Interest};
+use tokio::net::unix::WriteHalf;
+use tokio::time::timeout;
+
+use super::planning::PreparedRun;
+use super::{Run, State, Stream};
+use crate::extent::count_data_bytes;
+use crate::protocol::{IDLE_TIMEOUT, MAX_BATCH_BLOCKS, Reply, encode_frame, write_frame};
+use crate::record::{count_record_bytes, encode_header};
+use crate::server::disk_read::StoredRun;
+use crate::shared_records::SharedRecordWriter;
+
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
+
+pub(super) struct Sender<'a, 'socket> {
+    pub stream: &'a Stream<'a>,
+    pub writer: &'a mut WriteHalf<'socket>,
+    pub shared_records: Option<SharedRecordWriter>,
+}
+
+impl Sender<'_, '_> {
+    pub(super) async fn send_runs(&mut self) -> io::Result<Infallible> {
+        let stream = self.stream;
+        loop {
+            self.wait_until_sendable(|state| !state.runs.is_empty()).await?;
+            let run = stream.update_state(|state| state.runs.pop_front());
+            let Run { extent, is_stored } = run.expect("only this loop removes runs");
+            if !is_stored {
+                self.send_missing_run(extent).await?;
+                continue;
+            }
+            self.wait_until_sendable(|state| !state.prepared_runs.is_empty()).await?;
+            let prepared = stream.update_state(|state| state.prepared_runs.pop_front());
+            let renewal = stream.renew_run(&extent, prepared.expect("only this loop removes runs"));
+            match self.send_heartbeats_during(&stream.fetch, renewal).await? {
+                PreparedRun::Resident(run, _) => self.send_stored_run(extent, run).await?,
+                PreparedRun::Fetched(fetch) => self.send_refetched_run(extent, fetch).await?,
+            }
+        }
+    }
+
+    /// Waits until a block is due and `is_ready` holds.
+    async fn wait_until_sendable(&mut self, is_ready: impl Fn(&State) -> bool) -> io::Result<()> {
+        let stream = self.stream;
+        let mut received_count = None;
+        while stream.state.borrow().count_due_blocks() == 0 {
+            // The stream ends once its read-ahead has stopped arriving.
+            if !stream.has_received_blocks(&mut received_count) {
+                return Err(io::ErrorKind::TimedOut.into());
+            }
+            let _ = timeout(IDLE_TIMEOUT, stream.wait_until(|it| it.count_due_blocks() > 0)).await;
+        }
+        if is_ready(&stream.state.borrow()) {
+            return Ok(());
+        }
+        self.send_heartbeats_during(&stream.fetch, stream.wait_until(is_ready)).await
+    }
+
+    /// Awaits `future` while a block of `fetch` is due.
+    async fn send_heartbeats_during<T>(
+        &mut self,
+        fetch: &BlockStream,
+        future: impl Future<Output = T>,
+    ) -> io::Result<T> {
+        let (mut future, mut received_count) = (std::pin::pin!(future), None);
+        loop {
+            if let Ok(output) = timeout(HEARTBEAT_INTERVAL, &mut future).await {
+                return Ok(output);
+            }
+            self.stream.has_received_blocks(&mut received_count);
+            let has_progressed = self.stream.has_progressed.swap(false, Ordering::Relaxed);
+            let heartbeat =
+                Reply::Heartbeat { has_progressed, is_unreachable: fetch.is_unreachable() };
+            timeout(IDLE_TIMEOUT, write_frame(self.writer, &heartbeat)).await??;
+        }
+    }
+
+    /// Removes the next due blocks from `extent`, at most `max_count`, and returns how many.
+    fn start_batch(&self, extent: &mut Extent, max_count: usize) -> io::Result<usize> {
+        self.stream.authorize_extent(extent)?;
+        let block_count = self.stream.update_state(|state| {
+            let due_count = state.count_due_blocks().min(MAX_BATCH_BLOCKS as u64) as usize;
+            let block_count = due_count.min(extent.blocks.len()).min(max_count);
+            state.sent_count += block_count as u64;
+            block_count
+        });
+        extent.blocks.start += block_count as u32;
+        Ok(block_count)
+    }
+
+    async fn send_missing_run(&mut self, mut extent: Extent) -> io::Result<()> {
+        let stream = self.stream;
+        while !extent.blocks.is_empty() {
+            self.wait_until_sendable(|state| !state.fetched_blocks.is_empty()).await?;
+            let fetched_count = stream.state.borrow().fetched_blocks.len();
+            let block_count = self.start_batch(&mut extent, fetched_count)?;
+            let blocks = stream.update_state(|state| {
+                state.consumed_count += block_count as u64;
+                Vec::from_iter(state.fetched_blocks.drain(..block_count))
+            });
+            stream.advance_fetch();
+            timeout(IDLE_TIMEOUT, self.send_blocks(&blocks)).await??;
+        }
+        Ok(())
+    }
+
+    async fn send_refetched_run(
+        &mut self,
+        mut extent: Extent,
+        fetch: BlockStream,
+    ) -> io::Result<()> {
+        let (stream, mut fetched) = (self.stream, VecDeque::new());
+        while !extent.blocks.is_empty() {
+            self.wait_until_sendable(|_| true).await?;
+            if fetched.is_empty() {
+                let batch = stream.receive_batch(&fetch);
+                fetched.extend(self.send_heartbeats_during(&fetch, batch).await??);
+                let blob_id = extent.segment_id.blob_id;
+                let block_ids = extent.blocks.clone().map(|index| BlockId { blob_id, index });
+                let blocks = fetched.iter().map(|delivered| delivered.block.clone());
+                stream.admit_blocks(&Vec::from_iter(block_ids.zip(blocks))).await;
+            }
+            let block_count = self.start_batch(&mut extent, fetched.len())?;
+            stream.advance_fetch();
+            let blocks = Vec::from_iter(fetched.drain(..block_count));
+            timeout(IDLE_TIMEOUT, self.send_blocks(&blocks)).await??;
+        }
+        Ok(())
+    }
+
+    async fn send_stored_run(&mut self, mut extent: Extent, mut run: StoredRun) -> io::Result<()> {
+        let cache = self.stream.cache;
+        while !extent.blocks.is_empty() {
+            self.wait_until_sendable(|_| true).await?;
+            let start = extent.blocks.start;
+            let block_count = self.start_batch(&mut extent, usize::MAX)?;
+            let blocks = start..extent.blocks.start;
+            self.stream.advance_fetch();
+            cache.store.lock_inventory().record_hit(run.chunk_id, block_count as u32);
+            cache.counters.lock().hit_bytes += count_data_bytes(&extent, &blocks) as u64;
+            let length = count_record_bytes(&extent, &blocks);
+            timeout(IDLE_TIMEOUT, self.send_records(&mut run, block_count, length)).await??;
+        }
+        Ok(())
+    }
+
+    /// Sends the first `length` bytes of `run`, which are `block_count` records, and removes them.
+    async fn send_records(
+        &mut self,
+        run: &mut StoredRun,
+        block_count: usize,
+        length: usize,
+    ) -> io::Result<()> {
+        write_frame(self.writer, &Reply::Blocks(vec![Origin::Cache; block_count])).await?;
+        let (socket, offset) = (self.writer.as_ref(), &mut run.range.start);
+        let end = *offset + length as u64;
+        while let length @ 1.. = (end - *offset) as usize {
+            let send_file = || Ok(rustix::fs::sendfile(socket, &*run.file, Some(offset), length)?);
+            if socket.async_io(Interest::WRITABLE, send_file).await? == 0 {
+                return Err(io::Error::other("a cache file was truncated"));
+            }
+        }
+        Ok(())
+    }
+
+    async fn send_blocks(&mut self, blocks: &[DeliveredBlock]) -> io::Result<()> {
+        for DeliveredBlock { block, origin } in blocks {
+            let counters = &mut *self.stream.cache.counters.lock();
+            let is_hit = *origin == Origin::Cache;
+            *(if is_hit { &mut counters.hit_bytes } else { &mut counters.miss_bytes }) +=
+                block.data.len() as u64;
+        }
+        let origins = blocks.iter().map(|each| each.origin).collect();
+        let (sent_count, received_count) = {
+            let state = self.stream.state.borrow();
+            (state.sent_count, state.limits.received_count)
+        };
+        let slots = (self.shared_records.as_mut())
+            .and_then(|records| records.write_blocks(blocks, sent_count, received_count));
+        if let Some(slots) = slots {
+            return write_frame(self.writer, &Reply::SharedBlocks { origins, slots }).await;
+        }
+        let mut frame = Vec::new();
+        encode_frame(&Reply::Blocks(origins), &mut frame);
+        let headers: Vec<_> = blocks.iter().map(|each| encode_header(&each.block)).collect();
+        let mut slices = vec![IoSlice::new(&frame)];
+        for (header, delivered) in headers.iter().zip(blocks) {
+            slices.extend([IoSlice::new(header), IoSlice::new(&delivered.block.data)]);
+        }
+        let mut remaining = slices.as_mut_slice();
+        while !remaining.is_empty() {
+            let written_bytes = self.writer.write_vectored(remaining).await?;
+            IoSlice::advance_slices(&mut remaining, written_bytes);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,97 @@
+//! Passes the fetched blocks of one long stream through shared memory. A socket would allocate,
+//! zero and free a page for every 4 KiB. The client copies each record before it verifies it.
+
+use std::collections::VecDeque;
+use std::io::{self, IoSlice, IoSliceMut};
+use std::mem::MaybeUninit;
+use std::os::fd::AsFd;
+
+use heronfs_exchange::DeliveredBlock;
+use heronfs_memory::SharedMemory;
+use rustix::net::{
+    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
+    SendAncillaryMessage, SendFlags, recvmsg, sendmsg,
+};
+use tokio::io::Interest;
+use tokio::net::UnixStream;
+use tokio::net::unix::WriteHalf;
+
+use crate::protocol::{Reply, write_frame};
+use crate::record::{HEADER_BYTES, RECORD_BYTES, encode_header};
+
+/// Each slot holds one record. No client's window is larger.
+const SLOT_COUNT: u8 = 128;
+/// The first use of a slot costs more than the socket, so this many blocks of a stream take that.
+pub(crate) const UNSHARED_BLOCKS: u64 = 256;
+
+pub(crate) fn get_slot_offset(slot: u8) -> usize {
+    usize::from(slot) * RECORD_BYTES
+}
+
+/// The server's end.
+pub(crate) struct SharedRecordWriter {
+    memory: SharedMemory,
+    /// The most recently freed is last, so that a stream touches only as many as it needs at once.
+    free_slots: Vec<u8>,
+    /// Each with the number of blocks that the client has received once it has copied that slot.
+    used_slots: VecDeque<(u64, u8)>,
+    block_count: u64,
+}
+
+impl SharedRecordWriter {
+    /// Sends new memory to the client. Returns `None` if that cannot be created.
+    pub async fn send_memory(writer: &mut WriteHalf<'_>) -> io::Result<Option<Self>> {
+        let Ok((memory, descriptor)) = SharedMemory::create(get_slot_offset(SLOT_COUNT)) else {
+            return Ok(None);
+        };
+        write_frame(writer, &Reply::SharedMemory).await?;
+        let (socket, descriptors) = (writer.as_ref(), [descriptor.as_fd()]);
+        let send_descriptor = || {
+            let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+            let mut control = SendAncillaryBuffer::new(&mut space);
+            control.push(SendAncillaryMessage::ScmRights(&descriptors));
+            Ok(sendmsg(socket, &[IoSlice::new(&[0])], &mut control, SendFlags::NOSIGNAL)?)
+        };
+        socket.async_io(Interest::WRITABLE, send_descriptor).await?;
+        let free_slots = (0..SLOT_COUNT).rev().collect();
+        Ok(Some(Self { memory, free_slots, used_slots: VecDeque::new(), block_count: 0 }))
+    }
+
+    /// Returns the slots of `blocks`, which end at the stream's block `end`, or `None` if the socket
+    /// must carry them. The client has copied the first `received_count` blocks.
+    pub fn write_blocks(
+        &mut self,
+        blocks: &[DeliveredBlock],
+        end: u64,
+        received_count: u64,
+    ) -> Option<Vec<u8>> {
+        while let Some((_, slot)) = self.used_slots.pop_front_if(|it| it.0 <= received_count) {
+            self.free_slots.push(slot);
+        }
+        self.block_count += blocks.len() as u64;
+        let free_count = self.free_slots.len().checked_sub(blocks.len());
+        let slots =
+            self.free_slots.split_off(free_count.filter(|_| self.block_count > UNSHARED_BLOCKS)?);
+        for (&slot, DeliveredBlock { block, .. }) in slots.iter().zip(blocks) {
+            self.memory.write_bytes(get_slot_offset(slot), &encode_header(block))?;
+            self.memory.write_bytes(get_slot_offset(slot) + HEADER_BYTES, &block.data)?;
+            self.used_slots.push_back((end, slot));
+        }
+        Some(slots)
+    }
+}
+
+/// Receives the byte and the descriptor that follow [`Reply::SharedMemory`].
+pub(crate) async fn receive_memory(socket: &UnixStream) -> io::Result<SharedMemory> {
+    let receive_descriptor = || {
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let mut control = RecvAncillaryBuffer::new(&mut space);
+        recvmsg(socket, &mut [IoSliceMut::new(&mut [0])], &mut control, RecvFlags::CMSG_CLOEXEC)?;
+        Ok(control.drain().find_map(|message| match message {
+            RecvAncillaryMessage::ScmRights(mut descriptors) => descriptors.next(),
+            _ => None,
+        }))
+    };
+    let descriptor = socket.async_io(Interest::READABLE, receive_descriptor).await?;
+    SharedMemory::open(descriptor.ok_or_else(|| io::Error::other("no descriptor has arrived"))?)
+}
