@@ -47,9 +47,9 @@ fn small_files_share_segments_and_each_is_reclaimed_and_repaired_alone() {
     assert!(segments.len() < FILE_COUNT / 4, "{} segments", segments.len());
     assert_tree_content(&cluster, "first", 0..FILE_COUNT);
 
-    let removed = chunks.extract_if(.., |index, _| index % 3 == 0);
-    let paths = Vec::from_iter(removed.map(|(index, _)| format!("/data/tree/{index}")));
-    cluster.run(&Vec::from_iter(["rm"].into_iter().chain(paths.iter().map(String::as_str)))).expect_success();
+    for (index, _) in chunks.extract_if(.., |index, _| index % 3 == 0) {
+        cluster.run(&["rm", &format!("/data/tree/{index}")]).expect_success();
+    }
     let expected = BTreeSet::from_iter(chunks.values().copied());
     let wait_for_live_chunks = |min_copy_count| {
         wait_until(|| {
