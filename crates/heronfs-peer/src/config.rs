@@ -14,6 +14,8 @@ pub struct PeerConfig {
     pub credential_path: Option<PathBuf>,
     /// Holds the identity, the chunks and the index. It is created if it does not exist.
     pub data_directory: PathBuf,
+    /// Further directories for chunks, usually one on each other disk. Together they are one peer.
+    pub storage_directories: Vec<PathBuf>,
     /// The address to bind. Port 0 selects a free port.
     pub listen_address: SocketAddr,
     /// The `HOST:PORT` that other hosts connect to. By default it is the bound address or, if that
@@ -25,9 +27,9 @@ pub struct PeerConfig {
     pub zone: String,
     /// The host stays on during nights, weekends and holidays, unless its history shows otherwise.
     pub is_always_on: bool,
-    /// The largest number of bytes in chunks. The default is half of the file system.
+    /// The largest number of bytes in chunks, on all disks. The default is half of each file system.
     pub capacity_bytes: Option<u64>,
-    /// The free space that the peer leaves to the owner of the disk. The default is 5% of the
+    /// The free space that the peer leaves to the owner of each disk. The default is 5% of the
     /// file system, at most 10 GiB.
     pub reserve_bytes: Option<u64>,
     /// The most disk space for the host's cache; 0 turns it off. The default is a tenth of the file
@@ -58,6 +60,7 @@ impl PeerConfig {
         Self {
             credential_path: credential_path.into(),
             data_directory,
+            storage_directories: Vec::new(),
             listen_address,
             advertised_address: None,
             seeds: Vec::new(),

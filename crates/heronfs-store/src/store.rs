@@ -255,6 +255,17 @@ impl Store {
         true
     }
 
+    /// Empties the inventory of a failed disk without accessing it, and returns the chunks. Their
+    /// files stay for [`Self::restore_chunk`], and for the next start.
+    pub fn forget_all_chunks(&self) -> Vec<ChunkId> {
+        let empty = Inventory::new(self.chunk_size().bytes() as u32);
+        let inventory = std::mem::replace(&mut *self.0.inventory.lock(), empty);
+        let chunk_ids = inventory.list_chunks_after(None, usize::MAX);
+        let lengths = chunk_ids.iter().filter_map(|&chunk_id| inventory.get_length(chunk_id));
+        self.release_space(lengths.map(get_footprint).sum());
+        chunk_ids
+    }
+
     /// Marks those of `chunks` that are not in the inventory as withdrawn, and makes all markers and
     /// deletions durable. It is separate so that one fsync covers many withdrawals.
     pub fn persist_withdrawals(&self, chunks: &[StoredChunk]) -> Result<(), StoreError> {

@@ -110,7 +110,7 @@ fn find_default_file() -> Option<PathBuf> {
 fn load_file(path: &Path) -> Result<Settings, UsageError> {
     let mut settings: Settings = load_toml_file(path)?;
     let paths = [&mut settings.credential, &mut settings.cache_dir, &mut settings.peer.data_dir];
-    for value in paths.into_iter().flatten() {
+    for value in paths.into_iter().flatten().chain(&mut settings.peer.storage_dirs) {
         *value = resolve_path(path, value);
     }
     Ok(settings)

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use super::data_plane::DataPlane;
-use super::disk::Priority;
+use super::disk::{Disk, Priority};
 
 const POSITION_FILE: &str = "scrub.state";
 /// The scrub never reads faster than this, in bytes per second, also when it catches up.
@@ -54,17 +54,18 @@ fn find_next_chunk(store: &Store, cursor: Option<ChunkId>) -> (Option<ChunkId>, 
     }
 }
 
-/// Checks each chunk within `period`, at an even rate. If `data_directory` has no position but there is an
+/// Checks each chunk of `disk` within `period`, at an even rate. If `directory` has no position but there is an
 /// `initial_cursor` of an earlier release, whose order was ascending, a whole pass is due at once.
 pub(super) async fn run_background_scrub(
     plane: Arc<DataPlane>,
-    data_directory: PathBuf,
+    disk: Disk,
+    directory: PathBuf,
     initial_cursor: Option<ChunkId>,
     period: Duration,
 ) {
-    let (store, path) = (plane.disk.store(), data_directory.join(POSITION_FILE));
+    let (store, path) = (disk.store(), directory.join(POSITION_FILE));
     let read_path = path.clone();
-    let record = plane.disk.run_blocking(Priority::Background, |_| std::fs::read(read_path)).await;
+    let record = disk.run_blocking(Priority::Background, |_| std::fs::read(read_path)).await;
     let mut stored: Option<Position> = record.ok().and_then(|record| decode_record(&record).ok());
     let due_at = initial_cursor.map_or_else(SystemTime::now, |_| SystemTime::UNIX_EPOCH);
     let mut position = stored.unwrap_or(Position { cursor: None, due_at });
@@ -94,8 +95,7 @@ pub(super) async fn run_background_scrub(
         if stored != Some(position) && pass_chunk_count > 0 && next_write_at <= Instant::now() {
             (stored, next_write_at) = (Some(position), Instant::now() + update_interval);
             let (path, record) = (path.clone(), encode_record(&position));
-            let write = plane
-                .disk
+            let write = disk
                 .run_blocking(Priority::Background, move |_| write_file_atomically(&path, &record));
             if let Err(error) = write.await {
                 tracing::debug!(%error, "cannot store the position of the scrub");

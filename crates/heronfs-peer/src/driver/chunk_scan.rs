@@ -11,8 +11,8 @@ use heronfs_proto::transfer::TrafficClass;
 use heronfs_store::{Store, StoreError, StoredChunk};
 use tokio::time::{sleep, timeout};
 
-use super::data_plane::DataPlane;
-use super::disk::Priority;
+use super::data_plane::{DataPlane, VerifyOutcome};
+use super::disk::{Disk, Priority};
 use crate::{PeerCore, PeerInput, RequestToken};
 
 /// The pause between scans doubles from the first value, after the start or a request, to the second.
@@ -21,27 +21,30 @@ const MAX_SCAN_INTERVAL: Duration = Duration::from_secs(300);
 
 /// Makes each chunk file outside the inventory count again once it passes a re-hash, and removes it
 /// if it fails one. A file that cannot be read is marked as withdrawn, and stays until its blob is dead.
-pub(super) async fn restore_chunks(plane: Arc<DataPlane>, host: impl Host) {
+pub(super) async fn restore_chunks(plane: Arc<DataPlane>, disk: Disk, host: impl Host) {
     // The files that were withdrawn before the start may be readable now.
     let mut interval = MIN_SCAN_INTERVAL;
     loop {
-        let is_requested = timeout(interval, plane.scan_request.notified()).await.is_ok();
+        let is_requested = timeout(interval, disk.condition.scan_request.notified()).await.is_ok();
         interval = (interval * 2).min(MAX_SCAN_INTERVAL);
         if is_requested {
             interval = MIN_SCAN_INTERVAL;
             sleep(interval).await;
         }
+        if plane.disks.is_withdrawn(&disk) {
+            continue;
+        }
         let list =
             |store: &Store| store.list_chunk_files(|id| store.get_chunk_length(id).is_none());
         // The disk monitor reports a failed directory, and requests a scan when it works again.
-        let chunks = plane.disk.run_blocking(Priority::Background, list).await.unwrap_or_default();
+        let chunks = disk.run_blocking(Priority::Background, list).await.unwrap_or_default();
         if is_requested {
             // The re-hashes take long on a failing disk.
-            persist_withdrawals(&plane, Vec::new()).await;
+            persist_withdrawals(&disk, Vec::new()).await;
         }
         let (mut unreadable_chunks, mut first_error) = (Vec::new(), None);
-        for chunk in chunks {
-            match restore_chunk(&plane, chunk.clone()).await {
+        for chunk in chunks.into_iter().take_while(|_| !plane.disks.is_withdrawn(&disk)) {
+            match restore_chunk(&plane, &disk, chunk.clone()).await {
                 Ok(()) | Err(StoreError::NotFound(_)) => {}
                 Err(error) => {
                     unreadable_chunks.push(chunk);
@@ -52,14 +55,14 @@ pub(super) async fn restore_chunks(plane: Arc<DataPlane>, host: impl Host) {
         if let Some(error) = first_error {
             let unreadable_count = unreadable_chunks.len();
             tracing::warn!(unreadable_count, %error, "keeping chunk files that do not count");
-            persist_withdrawals(&plane, unreadable_chunks.clone()).await;
-            remove_dead_chunks(&plane, &host, unreadable_chunks).await;
+            persist_withdrawals(&disk, unreadable_chunks.clone()).await;
+            remove_dead_chunks(&disk, &host, unreadable_chunks).await;
         }
     }
 }
 
 /// The reclaim of dead blobs covers only the inventory, which lacks `chunks`.
-async fn remove_dead_chunks(plane: &DataPlane, host: &impl Host, mut chunks: Vec<StoredChunk>) {
+async fn remove_dead_chunks(disk: &Disk, host: &impl Host, mut chunks: Vec<StoredChunk>) {
     let get_blob_id = |chunk: &StoredChunk| chunk.chunk_id.blob_id;
     chunks.sort_by_key(get_blob_id);
     let volumes =
@@ -70,22 +73,31 @@ async fn remove_dead_chunks(plane: &DataPlane, host: &impl Host, mut chunks: Vec
         batch.retain(|chunk| dead_ids.contains(&get_blob_id(chunk)));
         let remove =
             move |store: &Store| batch.iter().try_for_each(|it| store.remove_corrupt_file(it));
-        if let Err(error) = plane.disk.run_blocking(Priority::Background, remove).await {
+        if let Err(error) = disk.run_blocking(Priority::Background, remove).await {
             tracing::warn!(%error, "cannot remove the unreadable chunk file of a dead blob");
         }
     }
 }
 
-async fn persist_withdrawals(plane: &DataPlane, chunks: Vec<StoredChunk>) {
+async fn persist_withdrawals(disk: &Disk, chunks: Vec<StoredChunk>) {
     let persist = move |store: &Store| store.persist_withdrawals(&chunks);
-    if let Err(error) = plane.disk.run_blocking(Priority::Foreground, persist).await {
+    if let Err(error) = disk.run_blocking(Priority::Foreground, persist).await {
         tracing::warn!(%error, "cannot record which chunk files are withdrawn");
     }
 }
 
-async fn restore_chunk(plane: &DataPlane, chunk: StoredChunk) -> Result<(), StoreError> {
+async fn restore_chunk(
+    plane: &DataPlane,
+    disk: &Disk,
+    chunk: StoredChunk,
+) -> Result<(), StoreError> {
     let (chunk_id, byte_count) = (chunk.chunk_id, chunk.length.into());
     let class = DiskClass::Replication(TrafficClass::Repair);
+    // A pull has replaced the file, on another disk.
+    if plane.verify_chunk(class, chunk_id).await == VerifyOutcome::Intact {
+        let remove = move |store: &Store| store.remove_corrupt_file(&chunk);
+        return disk.run_blocking(Priority::Background, remove).await;
+    }
     let job = DiskJob { class, byte_count, is_write: false };
     let verify = move |store: &Store| match chunk.verify() {
         Err(error @ StoreError::Corrupt { .. }) => {
@@ -94,13 +106,13 @@ async fn restore_chunk(plane: &DataPlane, chunk: StoredChunk) -> Result<(), Stor
         }
         result => result.map(|()| Some(chunk)),
     };
-    let Some(chunk) = plane.disk.run_queued(job, verify).await? else { return Ok(()) };
+    let Some(chunk) = disk.run_queued(job, verify).await? else { return Ok(()) };
     let begin_restore = move |core: &mut PeerCore| core.begin_restore(BootTime::now(), chunk_id);
     if plane.core.access_core(begin_restore).await != Some(true) {
         return Ok(());
     }
     let restore = move |store: &Store| store.restore_chunk(&chunk).map(|()| chunk.length);
-    let result = plane.disk.run_blocking(Priority::Foreground, restore).await;
+    let result = disk.run_blocking(Priority::Foreground, restore).await;
     let length = result.as_ref().ok().copied();
     plane.core.send_input(PeerInput::RestoreFinished(chunk_id, length)).await;
     result.map(drop)
@@ -118,9 +130,16 @@ pub(super) async fn count_chunk_files(plane: Arc<DataPlane>, token: RequestToken
             Some(Err(error)) => Err(format!("{} chunk files remain: {error}", chunks.len())),
         }
     };
-    let result = plane.disk.run_blocking(Priority::Foreground, count_files).await;
-    if result != Ok(0) {
-        plane.scan_request.notify_one();
+    let mut total = plane.disks.list_open_failures().first().cloned().map_or(Ok(0), Err);
+    for disk in plane.disks.list_disks() {
+        let result = match disk.get_failure().filter(|_| plane.disks.is_withdrawn(disk)) {
+            Some(failure) => Err(failure),
+            None => disk.run_blocking(Priority::Foreground, count_files).await,
+        };
+        if result != Ok(0) {
+            disk.condition.scan_request.notify_one();
+        }
+        total = total.and_then(|file_count| Ok(file_count + result?));
     }
-    plane.core.send_input(PeerInput::ChunkFilesCounted(token, result)).await;
+    plane.core.send_input(PeerInput::ChunkFilesCounted(token, total)).await;
 }

@@ -1,7 +1,7 @@
 //! The state that transfers, reads and disk work share. None of it runs on the control thread.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,9 +15,10 @@ use heronfs_proto::{
 use heronfs_replica::{ChunkRead, ChunkReadResult};
 use heronfs_store::{Store, StoreError};
 use heronfs_transfer::{BlockTraffic, ChunkSink};
-use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot};
 
 use super::disk::{Disk, Priority};
+use super::disk_set::DiskSet;
 use super::limiter::Limiter;
 use super::pull::SharedPullState;
 use crate::repair_rate::Direction;
@@ -61,13 +62,12 @@ impl CoreHandle {
 pub(super) struct DataPlane {
     pub network: Network,
     pub core: CoreHandle,
+    /// The disk of the data directory, which also has the cache and the state files.
     pub disk: Disk,
+    /// That one and the disks of the storage directories.
+    pub disks: DiskSet,
     pub limiter: Limiter,
     pub pulls: SharedPullState,
-    /// The write of a chunk has failed since the disk monitor last ran.
-    pub has_write_error: AtomicBool,
-    /// Requests a scan for chunk files that are not in the inventory.
-    pub scan_request: Notify,
 }
 
 impl DataPlane {
@@ -89,14 +89,15 @@ impl DataPlane {
             store.write_verified_chunk(chunk_id, &blocks, block_hashes).map(|()| true)
         };
         let job = DiskJob { class, byte_count: digest.length.into(), is_write: true };
-        let result = self.disk.run_queued(job, write).await;
+        let disk = self.disks.select_disk(chunk_id);
+        let result = disk.run_queued(job, write).await;
         super::memory::record_transfer_end();
         match result {
             Ok(true) => Ok(()),
             Ok(false) => Err(UploadFailure::Invalid),
             Err(StoreError::Full { .. }) => Err(UploadFailure::NoSpace),
             Err(error) => {
-                if !self.has_write_error.swap(true, Ordering::Relaxed) {
+                if !disk.condition.has_write_error.swap(true, Ordering::Relaxed) {
                     tracing::warn!(%chunk_id, %error, "cannot store a chunk");
                 }
                 Err(UploadFailure::Disk)
@@ -118,18 +119,19 @@ impl DataPlane {
             }
             outcome
         };
-        let byte_count = self.disk.store().get_chunk_length(chunk_id).unwrap_or(0).into();
+        let Some(disk) = self.disks.find_disk(chunk_id) else { return VerifyOutcome::Unknown };
+        let byte_count = disk.store().get_chunk_length(chunk_id).unwrap_or(0).into();
         let job = DiskJob { class, byte_count, is_write: false };
-        let outcome = self.disk.run_queued(job, verify).await;
+        let outcome = disk.run_queued(job, verify).await;
         if outcome == VerifyOutcome::Lost {
-            self.withdraw_chunk(chunk_id).await;
+            self.withdraw_chunk(disk, chunk_id).await;
         }
         outcome
     }
 
-    pub(super) async fn withdraw_chunk(&self, chunk_id: ChunkId) {
+    pub(super) async fn withdraw_chunk(&self, disk: &Disk, chunk_id: ChunkId) {
         self.core.send_input(PeerInput::ChunkLost(chunk_id)).await;
-        self.scan_request.notify_one();
+        disk.condition.scan_request.notify_one();
     }
 
     /// Performs a [`crate::PeerOutput::ReadChunks`].
@@ -138,9 +140,13 @@ impl DataPlane {
         let deadline = BootTime::now() + VERIFY_TIME_LIMIT;
         let class = DiskClass::Replication(TrafficClass::Background);
         let mut result = ChunkReadResult { id, hashes: SegmentHashes::default(), intact: 0 };
-        let chunk_ids = Vec::from_iter(segment_id.list_chunks(chunks));
-        for batch in chunk_ids.chunks(TRAILERS_PER_JOB).take_while(|_| BootTime::now() < deadline) {
-            result.hashes.extend(self.read_chunk_hashes(class, batch.to_vec()).await);
+        for disk in self.disks.list_disks() {
+            let chunk_ids = disk.list_stored_chunks(segment_id, chunks);
+            for batch in
+                chunk_ids.chunks(TRAILERS_PER_JOB).take_while(|_| BootTime::now() < deadline)
+            {
+                result.hashes.extend(self.read_chunk_hashes(disk, class, batch.to_vec()).await);
+            }
         }
         let chunk_ids = segment_id.list_chunks(chunks_to_verify);
         for chunk_id in chunk_ids.take_while(|_| BootTime::now() < deadline) {
@@ -154,6 +160,7 @@ impl DataPlane {
     /// Returns the hash in each readable trailer, and withdraws the chunks that are lost.
     async fn read_chunk_hashes(
         &self,
+        disk: &Disk,
         class: DiskClass,
         chunk_ids: Vec<ChunkId>,
     ) -> Vec<(ChunkId, Hash)> {
@@ -161,24 +168,29 @@ impl DataPlane {
         let read = move |store: &Store| {
             Vec::from_iter(chunk_ids.into_iter().map(|id| (id, read_chunk_hash(store, id))))
         };
-        let results =
-            self.disk.run_queued(DiskJob { class, byte_count, is_write: false }, read).await;
+        let results = disk.run_queued(DiskJob { class, byte_count, is_write: false }, read).await;
         for &(chunk_id, _) in results.iter().filter(|(_, it)| *it == Err(VerifyOutcome::Lost)) {
             tracing::error!(%chunk_id, "withdrawing a chunk whose trailer is unreadable");
-            self.withdraw_chunk(chunk_id).await;
+            self.withdraw_chunk(disk, chunk_id).await;
         }
         results.into_iter().filter_map(|(chunk_id, hash)| Some((chunk_id, hash.ok()?))).collect()
     }
 
     pub(super) async fn delete_chunks(self: Arc<Self>, segment_id: SegmentId, chunks: ChunkBitmap) {
-        let delete = move |store: &Store| {
-            for chunk_id in segment_id.list_chunks(chunks) {
-                if let Err(error) = store.delete_chunk(chunk_id) {
-                    tracing::warn!(%chunk_id, %error, "cannot delete a chunk");
-                }
+        for disk in self.disks.list_disks() {
+            let chunk_ids = disk.list_stored_chunks(segment_id, chunks);
+            if chunk_ids.is_empty() {
+                continue;
             }
-        };
-        self.disk.run_blocking(Priority::Background, delete).await;
+            let delete = move |store: &Store| {
+                for chunk_id in chunk_ids {
+                    if let Err(error) = store.delete_chunk(chunk_id) {
+                        tracing::warn!(%chunk_id, %error, "cannot delete a chunk");
+                    }
+                }
+            };
+            disk.run_blocking(Priority::Background, delete).await;
+        }
         self.core.send_input(PeerInput::DeleteFinished(segment_id, chunks)).await;
     }
 }
@@ -283,14 +295,15 @@ mod tests {
             let store = Store::open(directory.path(), options).unwrap();
             let credential = heronfs_net::create_cluster(Default::default()).unwrap().peer;
             let (sender, commands) = mpsc::channel(1);
+            let pools = std::array::from_fn(|_| runtime.clone());
+            let disk = Disk::new(store, directory.path(), runtime.clone(), pools);
             let plane = Self {
                 network: Network::new(&credential).unwrap(),
                 core: CoreHandle(sender),
-                disk: Disk::new(store, directory.path(), runtime.clone(), runtime.clone()),
+                disks: DiskSet::new(vec![disk.clone()], Vec::new()),
+                disk,
                 limiter: Limiter::new(None),
                 pulls: Default::default(),
-                has_write_error: false.into(),
-                scan_request: Default::default(),
             };
             (directory, plane, commands)
         }

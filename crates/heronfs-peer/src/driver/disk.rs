@@ -6,43 +6,64 @@ use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use heronfs_exchange::{DeviceCounters, DiskClass, DiskJob, DiskQueue, DiskStatus, DiskTicket};
-use heronfs_proto::BootTime;
 use heronfs_proto::transfer::TrafficClass;
+use heronfs_proto::{BootTime, ChunkBitmap, ChunkId, SegmentId};
 use heronfs_store::Store;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 
 use super::running_operations::RunningOperations;
 
 /// A blocking thread exits after this long without work, so an idle peer has none.
 pub(super) const THREAD_KEEP_ALIVE: Duration = Duration::from_secs(1);
+/// The fsyncs and reads of one disk that may overlap.
+const MAX_FOREGROUND_THREAD_COUNT: usize = 16;
+/// The confirmations of copies that may wait for one disk at once.
+const MAX_CHECK_THREAD_COUNT: usize = 4;
 const MAX_BACKGROUND_THREAD_COUNT: usize = 2;
 /// A higher value lets a busy host starve the re-hash that a witness must finish in 10 s.
 const BACKGROUND_NICENESS: i32 = 10;
 /// The unit of the lengths in a block device's `stat` file.
 const SECTOR_BYTES: u64 = 512;
 
-/// The CPU priority of a store operation.
+/// The threads on which a store operation runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Priority {
     /// A user or a repair waits for it.
     Foreground,
     /// Scrub, fill, moves and deletion.
     Background,
+    /// A writer waits at most 2 s for it, so it must not queue behind the fsyncs of chunks.
+    Check,
 }
 
 /// The store, the queue of its disk, and the threads that may block on it.
 #[derive(Clone)]
 pub(super) struct Disk {
     store: Store,
-    foreground: Handle,
-    background: Handle,
+    /// The runtime whose workers read from the page cache, and run the timers of the queue.
+    workers: Handle,
+    /// The blocking threads of each [`Priority`].
+    pools: [Handle; 3],
     state: Arc<Mutex<QueueState>>,
     pub running: RunningOperations,
+    pub condition: Arc<DiskCondition>,
+}
+
+/// What the users of a disk, its monitor and its chunk scan tell each other.
+#[derive(Default)]
+pub(super) struct DiskCondition {
+    /// The write of a chunk has failed since the monitor last ran.
+    pub has_write_error: AtomicBool,
+    /// Requests a scan for chunk files that are not in the inventory.
+    pub scan_request: Notify,
+    /// The reason why the disk is unusable.
+    pub failure: Mutex<Option<String>>,
 }
 
 #[derive(Default)]
@@ -69,20 +90,27 @@ impl Drop for Turn {
     }
 }
 
-/// Builds a runtime that is used only for its blocking threads. They need a pool of their own,
-/// because an unprivileged thread cannot raise its priority again.
-pub(super) fn build_background_runtime() -> io::Result<Runtime> {
-    Builder::new_current_thread()
-        .thread_name("background")
-        .max_blocking_threads(MAX_BACKGROUND_THREAD_COUNT)
-        .thread_keep_alive(THREAD_KEEP_ALIVE)
-        .on_thread_start(|| {
-            // On Linux, `nice` applies to the calling thread only.
-            if let Err(error) = rustix::process::nice(BACKGROUND_NICENESS) {
-                tracing::debug!(%error, "cannot lower the priority of a background thread");
-            }
-        })
-        .build()
+/// Builds the runtimes of one disk, in the order of [`Priority`]. They are used only for their blocking
+/// threads, which a hung disk takes. An unprivileged thread cannot raise its priority again.
+pub(super) fn build_thread_pools() -> io::Result<[Runtime; 3]> {
+    let build_pool = |name: &str, max_thread_count, niceness| {
+        Builder::new_current_thread()
+            .thread_name(name)
+            .max_blocking_threads(max_thread_count)
+            .thread_keep_alive(THREAD_KEEP_ALIVE)
+            .on_thread_start(move || {
+                // On Linux, `nice` applies to the calling thread only.
+                if let Err(error) = rustix::process::nice(niceness) {
+                    tracing::debug!(%error, niceness, "cannot set the priority of a disk thread");
+                }
+            })
+            .build()
+    };
+    Ok([
+        build_pool("disk", MAX_FOREGROUND_THREAD_COUNT, 0)?,
+        build_pool("background", MAX_BACKGROUND_THREAD_COUNT, BACKGROUND_NICENESS)?,
+        build_pool("check", MAX_CHECK_THREAD_COUNT, 0)?,
+    ])
 }
 
 fn open_device_statistics(directory: &Path) -> io::Result<File> {
@@ -109,17 +137,33 @@ impl Disk {
     pub(super) fn new(
         store: Store,
         data_directory: &Path,
-        foreground: Handle,
-        background: Handle,
+        workers: Handle,
+        pools: [Handle; 3],
     ) -> Self {
         let statistics = open_device_statistics(data_directory).ok();
         let state = Arc::new(Mutex::new(QueueState { statistics, ..QueueState::default() }));
-        Self { store, foreground, background, state, running: RunningOperations::default() }
+        let (running, condition) = Default::default();
+        Self { store, workers, pools, state, running, condition }
+    }
+
+    /// Returns the reason why the disk is unusable, if the monitor has found one.
+    pub(super) fn get_failure(&self) -> Option<String> {
+        self.condition.failure.lock().clone()
     }
 
     /// Returns the store, for the methods that answer from memory.
     pub(super) fn store(&self) -> &Store {
         &self.store
+    }
+
+    /// Returns those of `chunks` that the inventory of this disk has.
+    pub(super) fn list_stored_chunks(
+        &self,
+        segment_id: SegmentId,
+        chunks: ChunkBitmap,
+    ) -> Vec<ChunkId> {
+        let chunk_ids = segment_id.list_chunks(chunks);
+        chunk_ids.filter(|&chunk_id| self.store.get_chunk_length(chunk_id).is_some()).collect()
     }
 
     /// Returns the delays of a read that is submitted at `now`.
@@ -175,12 +219,10 @@ impl Disk {
         .await
     }
 
-    /// Returns once a worker of the foreground runtime has run a task and a timer.
+    /// Returns once a worker of the runtime has run a task and a timer.
     pub(super) async fn probe_workers(&self) {
-        let _ = self
-            .foreground
-            .spawn(async { tokio::time::sleep(Duration::from_millis(1)).await })
-            .await;
+        let _ =
+            self.workers.spawn(async { tokio::time::sleep(Duration::from_millis(1)).await }).await;
     }
 
     /// Runs a short `operation` without queueing. It completes even if the future is dropped.
@@ -190,11 +232,7 @@ impl Disk {
         operation: impl FnOnce(&Store) -> T + Send + 'static,
     ) -> T {
         let store = self.store.clone();
-        let runtime = match priority {
-            Priority::Foreground => &self.foreground,
-            Priority::Background => &self.background,
-        };
-        match runtime.spawn_blocking(move || operation(&store)).await {
+        match self.pools[priority as usize].spawn_blocking(move || operation(&store)).await {
             Ok(value) => value,
             Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
             // The runtime is shutting down, and drops the calling task next.
@@ -215,7 +253,7 @@ impl Disk {
             && !std::mem::replace(&mut state.has_timer, true)
         {
             let disk = self.clone();
-            self.foreground.spawn(async move {
+            self.workers.spawn(async move {
                 tokio::time::sleep(deadline - now).await;
                 disk.state.lock().has_timer = false;
                 disk.sample_device();

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use heronfs_proto::ChunkId;
+use heronfs_proto::{ChunkId, Hash};
 use heronfs_store::{Store, StoreError};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -23,40 +23,62 @@ const DISK_TIMEOUT: Duration = Duration::from_secs(120);
 const INTERVALS_PER_PASS: usize = 60;
 const MIN_BATCH_LENGTH: usize = 256;
 
-/// Performs a [`crate::PeerOutput::CheckCopies`] on the blocking threads of the current runtime. A
-/// writer waits at most 2 s for the reply, so it must not queue behind the fsyncs of chunks.
+/// Performs a [`crate::PeerOutput::CheckCopies`].
 pub(super) async fn check_copies(
     plane: Arc<DataPlane>,
     token: RequestToken,
     mut copies: Vec<CheckedCopies>,
 ) {
-    let disk = plane.disk.clone();
-    let check_files = move || {
+    let (mut intact, mut losses) = (vec![0; copies.len()], Vec::new());
+    for disk in plane.disks.list_disks() {
+        let chunks = Vec::from_iter(copies.iter().enumerate().flat_map(|(index, segment)| {
+            let chunk_ids = disk.list_stored_chunks(segment.segment_id, segment.chunks);
+            let compared = segment.get_compared_chunks();
+            chunk_ids.into_iter().map(move |id| (index, id, compared & id.bit() != 0))
+        }));
+        if chunks.is_empty() {
+            continue;
+        }
+        let checked_disk = disk.clone();
+        let check_chunks = move |_: &Store| {
+            let check =
+                |(index, id, is_compared)| (index, id, check_copy(&checked_disk, id, is_compared));
+            Vec::from_iter(chunks.into_iter().map(check))
+        };
         let mut lost_ids = Vec::new();
-        for segment in &mut copies {
-            for chunk_id in segment.segment_id.list_chunks(segment.chunks) {
-                let mut outcome = check_file(&disk, chunk_id);
-                if outcome == VerifyOutcome::Intact
-                    && segment.get_compared_chunks() & chunk_id.bit() != 0
-                {
-                    let _running = disk.running.start_operation();
-                    match read_chunk_hash(disk.store(), chunk_id) {
-                        Ok(hash) => segment.hashes.extend([(chunk_id, hash)]),
-                        Err(failure) => outcome = failure,
-                    }
+        for (index, chunk_id, result) in disk.run_blocking(Priority::Check, check_chunks).await {
+            match result {
+                Ok(hash) => {
+                    intact[index] |= chunk_id.bit();
+                    copies[index].hashes.extend(hash.map(|hash| (chunk_id, hash)));
                 }
-                if outcome != VerifyOutcome::Intact {
-                    segment.chunks &= !chunk_id.bit();
+                Err(outcome) => {
+                    lost_ids.extend((outcome == VerifyOutcome::Lost).then_some(chunk_id))
                 }
-                lost_ids.extend((outcome == VerifyOutcome::Lost).then_some(chunk_id));
             }
         }
-        (copies, lost_ids)
-    };
-    // The task fails only if the runtime is shutting down.
-    let Ok((copies, lost_ids)) = tokio::task::spawn_blocking(check_files).await else { return };
+        losses.push((disk, lost_ids));
+    }
+    copies.iter_mut().zip(intact).for_each(|(segment, chunks)| segment.chunks = chunks);
     plane.core.send_input(PeerInput::CopiesChecked(token, copies)).await;
-    withdraw_chunks(&plane, lost_ids).await;
+    for (disk, lost_ids) in losses {
+        withdraw_chunks(&plane, disk, lost_ids).await;
+    }
+}
+
+/// Checks the file of `chunk_id`, and returns its hash if it `is_compared`.
+fn check_copy(
+    disk: &Disk,
+    chunk_id: ChunkId,
+    is_compared: bool,
+) -> Result<Option<Hash>, VerifyOutcome> {
+    match check_file(disk, chunk_id) {
+        VerifyOutcome::Intact => {
+            let _running = disk.running.start_operation();
+            is_compared.then(|| read_chunk_hash(disk.store(), chunk_id)).transpose()
+        }
+        outcome => Err(outcome),
+    }
 }
 
 fn check_file(disk: &Disk, chunk_id: ChunkId) -> VerifyOutcome {
@@ -64,77 +86,87 @@ fn check_file(disk: &Disk, chunk_id: ChunkId) -> VerifyOutcome {
     classify_check(store, chunk_id, &store.check_chunk_file(chunk_id))
 }
 
-async fn withdraw_chunks(plane: &DataPlane, lost_ids: Vec<ChunkId>) {
+async fn withdraw_chunks(plane: &DataPlane, disk: &Disk, lost_ids: Vec<ChunkId>) {
     if let Some(first_id) = lost_ids.first() {
         let chunk_count = lost_ids.len();
         tracing::error!(chunk_count, %first_id, "withdrawing missing, truncated or unreadable chunks");
     }
     for chunk_id in lost_ids {
-        plane.withdraw_chunk(chunk_id).await;
+        plane.withdraw_chunk(disk, chunk_id).await;
     }
 }
 
 /// Reports lost chunk files and each change in the condition of the disk.
-pub(super) async fn monitor_disk(plane: Arc<DataPlane>) {
-    run_monitor(&plane, CHECK_INTERVAL, DISK_TIMEOUT).await;
+pub(super) async fn monitor_disk(plane: Arc<DataPlane>, disk: Disk) {
+    run_monitor(&plane, &disk, CHECK_INTERVAL, DISK_TIMEOUT).await;
 }
 
 /// The loop that reports never waits for the disk. A hung check is awaited and not repeated, because
 /// each would keep a thread.
-async fn run_monitor(plane: &DataPlane, interval: Duration, disk_timeout: Duration) {
+async fn run_monitor(plane: &DataPlane, disk: &Disk, interval: Duration, disk_timeout: Duration) {
     let (error_sender, mut errors) = watch::channel(None);
     let check_disk = async {
         let (mut cursor, mut probed_at) = (None, Instant::now());
         loop {
             sleep(interval).await;
-            let is_probe_due = plane.has_write_error.swap(false, Ordering::Relaxed)
+            let is_probe_due = disk.condition.has_write_error.swap(false, Ordering::Relaxed)
                 || error_sender.borrow().is_some()
                 || probed_at.elapsed() >= WRITE_PROBE_INTERVAL;
             if is_probe_due {
                 probed_at = Instant::now();
             }
-            error_sender.send_replace(find_disk_failure(plane, is_probe_due).await);
-            cursor = check_next_files(plane, cursor).await;
+            error_sender.send_replace(find_disk_failure(disk, is_probe_due).await);
+            cursor = check_next_files(plane, disk, cursor).await;
         }
     };
     let report_condition = async {
-        let mut has_failed = false;
         loop {
             let _ = timeout(interval * 2, errors.changed()).await;
-            let is_hung = plane.disk.running.get_longest_duration() >= disk_timeout;
+            let is_hung = disk.running.get_longest_duration() >= disk_timeout;
             let hang =
                 is_hung.then(|| format!("a disk operation has not returned for {disk_timeout:?}"));
             let failure = hang.or_else(|| errors.borrow().clone());
-            if std::mem::replace(&mut has_failed, failure.is_some()) && !has_failed {
-                plane.scan_request.notify_one();
+            let has_failed = failure.is_some();
+            let had_failed =
+                std::mem::replace(&mut *disk.condition.failure.lock(), failure).is_some();
+            if had_failed && !has_failed {
+                disk.condition.scan_request.notify_one();
             }
-            plane.core.send_input(PeerInput::DiskChecked(failure)).await;
+            plane.core.send_input(plane.disks.describe_failures()).await;
+            // This repeats, because a write that had started can still finish.
+            if plane.disks.is_withdrawn(disk) {
+                withdraw_chunks(plane, disk, disk.store().forget_all_chunks()).await;
+            }
         }
     };
     tokio::join!(check_disk, report_condition);
 }
 
 /// Returns the reason why the disk is unusable. A lack of space or of descriptors is none.
-async fn find_disk_failure(plane: &DataPlane, is_probe_due: bool) -> Option<String> {
+async fn find_disk_failure(disk: &Disk, is_probe_due: bool) -> Option<String> {
     let check_disk = move |store: &Store| {
         store.check_directory()?;
         if is_probe_due { store.probe_write() } else { Ok(()) }
     };
     // It counts from now, because other hung operations may have taken every thread.
-    let _running = plane.disk.running.start_operation();
+    let _running = disk.running.start_operation();
     // The host's cache opens resident files on those workers.
-    plane.disk.probe_workers().await;
-    let result = plane.disk.run_blocking(Priority::Foreground, check_disk).await;
+    disk.probe_workers().await;
+    let result = disk.run_blocking(Priority::Foreground, check_disk).await;
     let is_failure = |error: &StoreError| !error.is_resource_shortage();
     result.err().filter(is_failure).map(|error| error.to_string())
 }
 
 /// Checks the files of one batch of chunks after `cursor`, and returns the next cursor. Files are
 /// usually lost together, so each batch with a loss is followed by another one.
-async fn check_next_files(plane: &DataPlane, mut cursor: Option<ChunkId>) -> Option<ChunkId> {
+async fn check_next_files(
+    plane: &DataPlane,
+    disk: &Disk,
+    mut cursor: Option<ChunkId>,
+) -> Option<ChunkId> {
     let mut has_wrapped = cursor.is_none();
     loop {
-        let disk = plane.disk.clone();
+        let checked_disk = disk.clone();
         let waiting = disk.running.start_operation();
         let check_batch = move |store: &Store| {
             drop(waiting);
@@ -142,14 +174,15 @@ async fn check_next_files(plane: &DataPlane, mut cursor: Option<ChunkId>) -> Opt
             let batch_length = chunk_count.div_ceil(INTERVALS_PER_PASS).max(MIN_BATCH_LENGTH);
             let mut chunk_ids = store.list_chunks_after(cursor, batch_length);
             let next_cursor = chunk_ids.get(batch_length - 1).copied();
-            chunk_ids.retain(|&chunk_id| check_file(&disk, chunk_id) == VerifyOutcome::Lost);
+            chunk_ids
+                .retain(|&chunk_id| check_file(&checked_disk, chunk_id) == VerifyOutcome::Lost);
             (next_cursor, chunk_ids)
         };
         let lost_ids;
-        (cursor, lost_ids) = plane.disk.run_blocking(Priority::Foreground, check_batch).await;
+        (cursor, lost_ids) = disk.run_blocking(Priority::Foreground, check_batch).await;
         let is_finished =
             lost_ids.is_empty() || cursor.is_none() && std::mem::replace(&mut has_wrapped, true);
-        withdraw_chunks(plane, lost_ids).await;
+        withdraw_chunks(plane, disk, lost_ids).await;
         if is_finished {
             return cursor;
         }
@@ -188,7 +221,7 @@ mod tests {
         let [interval, disk_timeout] = [10, 500].map(Duration::from_millis);
         tokio::select! {
             () = check_reports => {}
-            () = run_monitor(&plane, interval, disk_timeout) => {}
+            () = run_monitor(&plane, &plane.disk, interval, disk_timeout) => {}
         }
     }
 
@@ -217,7 +250,7 @@ mod tests {
             runtime.block_on(async {
                 tokio::select! {
                     _ = async { tokio::join!(hang, check_reports) } => {}
-                    () = run_monitor(&plane, interval, disk_timeout) => {}
+                    () = run_monitor(&plane, &plane.disk, interval, disk_timeout) => {}
                 }
             });
         }

@@ -9,7 +9,7 @@ use heronfs_store::Usage;
 use tokio::sync::watch;
 
 use super::data_plane::DataPlane;
-use super::disk::Priority;
+use super::disk::{Disk, Priority};
 use super::host::{
     Interface, find_local_address, get_unix_seconds, resolve_advertised_name, resolve_seeds,
 };
@@ -53,7 +53,7 @@ impl HostMonitor {
         loop {
             timer.sleep_until(BootTime::now() + MEASUREMENT_INTERVAL).await;
             self.plane.pulls.remove_expired();
-            self.plane.disk.sample_device();
+            self.plane.disks.list_disks().iter().for_each(Disk::sample_device);
             let previous = host;
             let running_seconds = started_at.elapsed().as_secs() - recorded_seconds;
             if running_seconds >= ADDRESS_INTERVAL.as_secs() {
@@ -64,7 +64,7 @@ impl HostMonitor {
                     state.uptime.rate_uptime(self.config.is_always_on)
                 });
             }
-            let Usage { used_bytes, capacity_bytes, .. } = self.plane.disk.store().get_usage();
+            let Usage { used_bytes, capacity_bytes, .. } = self.plane.disks.get_usage();
             let link = self.plane.limiter.measure_link();
             (host.is_link_busy, host.is_downlink_busy) = (link.is_busy, link.is_downlink_busy);
             let address = *address.borrow();

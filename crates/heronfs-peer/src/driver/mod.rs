@@ -19,6 +19,7 @@ mod data_plane;
 mod dial_back;
 mod disk;
 mod disk_monitor;
+mod disk_set;
 mod enrollment;
 mod event_queue;
 mod feature_level;
@@ -39,6 +40,7 @@ mod running_operations;
 mod scrub;
 mod startup;
 mod state_file;
+mod storage_directories;
 mod timer;
 mod unbound_directory;
 
@@ -61,7 +63,8 @@ use self::connections::{BulkServers, ControlPools, accept_connections};
 use self::consensus_pool::ConsensusPool;
 use self::control_loop::ControlLoop;
 use self::data_plane::{CoreHandle, DataPlane};
-use self::disk::{Disk, THREAD_KEEP_ALIVE, build_background_runtime};
+use self::disk::{Disk, THREAD_KEEP_ALIVE, build_thread_pools};
+use self::disk_set::DiskSet;
 pub use self::enrollment::{Enrollment, EnrollmentConfig, enroll_machine};
 use self::host_monitor::HostMonitor;
 use self::index_queue::ClientQueue;
@@ -75,10 +78,8 @@ use crate::{PeerConfig, PeerInput};
 /// Two workers encrypt more than 10 Gbit/s, and keep the thread count of 4,000 peers on one
 /// machine below the kernel's default limit.
 const BULK_WORKER_COUNT: usize = 2;
-/// The fsyncs and disk reads that may overlap.
-const MAX_DISK_THREAD_COUNT: usize = 16;
-/// The confirmations of copies that may wait for the disk at once.
-const MAX_CHECK_THREAD_COUNT: usize = 4;
+/// The blocking calls that may overlap outside the threads of the disks, such as those of the cache.
+const MAX_BLOCKING_THREAD_COUNT: usize = 16;
 /// The commands that other threads may queue for the core. At the bound they wait.
 const COMMAND_QUEUE_LENGTH: usize = 1024;
 /// The calls of clients that may wait for the core. At the bound, their connections are not read.
@@ -143,19 +144,14 @@ fn run_threads(
 ) -> Result<(), PeerError> {
     memory::configure_allocator();
     let resources = Resources::open(&config)?;
-    let (store, state) = (resources.store.clone(), resources.state.clone());
-    let control_runtime = Builder::new_current_thread()
-        .thread_name("check")
-        .max_blocking_threads(MAX_CHECK_THREAD_COUNT)
-        .thread_keep_alive(THREAD_KEEP_ALIVE)
-        .enable_all()
-        .build();
+    let (store, state) = (resources.stores.opened[0].1.clone(), resources.state.clone());
+    let control_runtime =
+        Builder::new_current_thread().thread_keep_alive(THREAD_KEEP_ALIVE).enable_all().build();
     let control_runtime = control_runtime.map_err(PeerError::Runtime)?;
-    let background_runtime = build_background_runtime().map_err(PeerError::Runtime)?;
     let bulk_runtime = Builder::new_multi_thread()
         .thread_name("bulk")
         .worker_threads(BULK_WORKER_COUNT)
-        .max_blocking_threads(MAX_DISK_THREAD_COUNT)
+        .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
         .thread_keep_alive(THREAD_KEEP_ALIVE)
         .enable_all()
         .build()
@@ -164,19 +160,21 @@ fn run_threads(
         Builder::new_multi_thread().thread_name("clients").worker_threads(1).enable_all().build();
     let client_runtime = client_runtime.map_err(PeerError::Runtime)?;
     let (bulk, clients) = (bulk_runtime.handle().clone(), client_runtime.handle().clone());
-    let disk = Disk::new(
-        store.clone(),
-        &config.data_directory,
-        bulk.clone(),
-        background_runtime.handle().clone(),
-    );
+    let (mut disks, mut disk_runtimes) = (Vec::new(), Vec::new());
+    for (directory, store) in &resources.stores.opened {
+        let runtimes = build_thread_pools().map_err(PeerError::Runtime)?;
+        let pools = runtimes.each_ref().map(|runtime| runtime.handle().clone());
+        disks.push(Disk::new(store.clone(), directory, bulk.clone(), pools));
+        disk_runtimes.extend(runtimes);
+    }
+    let disks = DiskSet::new(disks, resources.stores.failures.clone());
 
     let result =
-        control_runtime.block_on(run_peer(config, resources, disk, bulk, clients, on_ready));
+        control_runtime.block_on(run_peer(config, resources, disks, bulk, clients, on_ready));
     drop(client_runtime);
     drop(control_runtime);
     bulk_runtime.shutdown_timeout(DISK_SHUTDOWN_TIMEOUT);
-    background_runtime.shutdown_timeout(DISK_SHUTDOWN_TIMEOUT);
+    disk_runtimes.into_iter().for_each(|runtime| runtime.shutdown_timeout(DISK_SHUTDOWN_TIMEOUT));
     if let Some(index_thread) = result? {
         index_thread.join();
     }
@@ -190,7 +188,7 @@ fn run_threads(
 async fn run_peer(
     config: PeerConfig,
     resources: Resources,
-    disk: Disk,
+    disks: DiskSet,
     bulk: Handle,
     clients: Handle,
     on_ready: impl FnOnce(Contact),
@@ -205,8 +203,8 @@ async fn run_peer(
     drop(client_context);
     let bound_address = listener.local_address();
     let seeds = host::resolve_seeds(&config.seeds, true);
-    let host_state = resources.measure_host(&config, bound_address, &seeds);
-    let core = resources.build_core(&config, host_state, seeds.clone())?;
+    let host_state = resources.measure_host(&config, &disks, bound_address, &seeds);
+    let core = resources.build_core(&config, &disks, host_state, seeds.clone())?;
     let contact = core.view().local().contact;
 
     let (pool, events) = ControlPool::new(network.clone());
@@ -215,11 +213,10 @@ async fn run_peer(
     let plane = Arc::new(DataPlane {
         network,
         core: CoreHandle(command_sender),
-        disk: disk.clone(),
+        disk: disks.list_disks()[0].clone(),
+        disks,
         limiter: Limiter::new(config.bandwidth_limit),
         pulls: Default::default(),
-        has_write_error: false.into(),
-        scan_request: Default::default(),
     });
     let (client_queue, index_replies) = ClientQueue::new();
     let service = ClientService::new(client_pool.clone(), client_queue.clone(), bound_address);
@@ -245,11 +242,21 @@ async fn run_peer(
     let credential_name = plane.network.identity().name.clone();
     tokio::spawn(join_monitor::monitor_join(pool.clone(), plane.core.clone()));
     forward_signals(&plane.core).map_err(PeerError::Runtime)?;
-    bulk.spawn(state.clone().run(disk, plane.core.clone()));
-    // A hung `open` on a bulk worker stops the timers of that runtime.
-    tokio::spawn(disk_monitor::monitor_disk(plane.clone()));
-    let host = host_cache::PeerHost::new(plane.clone(), service.share_routes());
-    bulk.spawn(chunk_scan::restore_chunks(plane.clone(), host));
+    bulk.spawn(state.clone().run(plane.disk.clone(), plane.core.clone()));
+    let cursor = state.update_state(|it| it.scrub_cursor);
+    for (disk, (directory, _)) in plane.disks.list_disks().iter().zip(&resources.stores.opened) {
+        // A hung `open` on a bulk worker stops the timers of that runtime.
+        tokio::spawn(disk_monitor::monitor_disk(plane.clone(), disk.clone()));
+        let host = host_cache::PeerHost::new(plane.clone(), service.share_routes());
+        bulk.spawn(chunk_scan::restore_chunks(plane.clone(), disk.clone(), host));
+        bulk.spawn(background_scrub::run_background_scrub(
+            plane.clone(),
+            disk.clone(),
+            directory.clone(),
+            cursor,
+            config.scrub_period,
+        ));
+    }
     let (client_event_sender, client_events) = mpsc::channel(CLIENT_EVENT_QUEUE_LENGTH);
     let consensus =
         ConsensusPool::new(plane.network.clone(), contact.address, client_event_sender.clone());
@@ -265,14 +272,6 @@ async fn run_peer(
     bulk.spawn(memory::run_memory_release());
     bulk.spawn(plane.network.clone().follow_credential_file());
     bulk.spawn(enrollment::renew_certificates(plane.network.clone(), &config));
-    let (directory, cursor) =
-        (config.data_directory.clone(), state.update_state(|it| it.scrub_cursor));
-    bulk.spawn(background_scrub::run_background_scrub(
-        plane.clone(),
-        directory,
-        cursor,
-        config.scrub_period,
-    ));
     let index_settings = index_thread::IndexSettings {
         path: resources.index_path,
         scrub_period: config.scrub_period,

@@ -82,7 +82,8 @@ impl ChunkSource for StoredChunks {
     type PullTicket = PullTicket;
 
     fn read_cached_blocks(&self, read: &DiskRead) -> Option<LoadedBlocks> {
-        open_cached_blocks(&self.plane.disk, read.id.chunk_id, read.leaves.clone())
+        let disk = self.plane.disks.find_disk(read.id.chunk_id)?;
+        open_cached_blocks(disk, read.id.chunk_id, read.leaves.clone())
     }
 
     async fn read_blocks(
@@ -90,8 +91,8 @@ impl ChunkSource for StoredChunks {
         read: DiskRead,
         on_queued: impl FnOnce(Duration) + Send,
     ) -> Option<LoadedBlocks> {
-        let (disk, chunk_id) = (&self.plane.disk, read.id.chunk_id);
-        disk.store().get_chunk_length(chunk_id)?;
+        let chunk_id = read.id.chunk_id;
+        let disk = self.plane.disks.find_disk(chunk_id)?;
         let result = match open_blocks(disk, chunk_id, read.leaves).await {
             ControlFlow::Break(result) => result,
             ControlFlow::Continue(file) => {
@@ -105,7 +106,7 @@ impl ChunkSource for StoredChunks {
     }
 
     fn get_disk_status(&self, now: BootTime) -> DiskStatus {
-        self.plane.disk.get_chunk_status(now)
+        self.plane.disks.get_chunk_status(now)
     }
 
     fn report_suspect_chunk(&self, chunk_id: ChunkId) {

@@ -3,21 +3,15 @@
 use std::sync::Arc;
 
 use heronfs_exchange::DiskClass;
-use heronfs_proto::ChunkId;
 use heronfs_proto::admin::ScrubProgress;
-use heronfs_store::Store;
 
 use super::data_plane::{DataPlane, VerifyOutcome};
 use crate::PeerInput;
 
-/// Returns the stored chunks in increasing order.
-fn list_chunks(store: &Store) -> impl Iterator<Item = ChunkId> + use<> {
-    store.get_inventory().into_iter().flat_map(|(segment_id, held)| segment_id.list_chunks(held))
-}
-
 /// Re-hashes every chunk at once, at low priority, and has each segment compared with the index.
 pub(super) async fn run_requested_scrub(plane: Arc<DataPlane>) {
-    let chunk_ids: Vec<_> = list_chunks(plane.disk.store()).collect();
+    let segments = plane.disks.get_inventory().into_iter();
+    let chunk_ids = Vec::from_iter(segments.flat_map(|(id, held)| id.list_chunks(held)));
     let total_chunk_count = chunk_ids.len() as u64;
     let mut progress = ScrubProgress { total_chunk_count, is_running: true, ..Default::default() };
     let mut segment_id = None;
@@ -28,7 +22,7 @@ pub(super) async fn run_requested_scrub(plane: Arc<DataPlane>) {
         plane.core.send_input(PeerInput::ScrubProgress(progress)).await;
         let outcome = plane.verify_chunk(DiskClass::Idle, chunk_id).await;
         progress.checked_chunk_count += u64::from(outcome != VerifyOutcome::Unknown);
-        let is_stored = plane.disk.store().get_chunk_length(chunk_id).is_some();
+        let is_stored = plane.disks.find_disk(chunk_id).is_some();
         progress.unchecked_chunk_count += u64::from(outcome == VerifyOutcome::Unknown && is_stored);
         progress.corrupt_chunk_count += u64::from(outcome == VerifyOutcome::Lost);
     }

@@ -11,25 +11,24 @@ use heronfs_proto::ring::PeerInfo;
 use heronfs_proto::{BootTime, Contact, Incarnation};
 use heronfs_replica::ReplicaConfig;
 use heronfs_ring::RingConfig;
-use heronfs_store::{Store, StoreOptions, create_private_directory};
 
 use super::PeerError;
-use super::cluster_file::{adopt_cluster_id, check_cluster_id};
+use super::cluster_file::check_cluster_id;
+use super::disk_set::DiskSet;
 use super::enrollment::{load_peer_credential, prepare_identity};
 use super::feature_level::load_feature_level;
 use super::history_files::load_history;
 use super::host::{find_local_address, get_unix_seconds, resolve_advertised_name};
 use super::state_file::StateWriter;
+use super::storage_directories::Stores;
 use crate::{CoreConfig, HostState, MAX_ZONE_BYTES, PeerConfig, PeerCore};
 
 pub(super) const INDEX_FILE: &str = "index.redb";
-/// The default reserve is a twentieth of the file system, and at most this.
-const MAX_DEFAULT_RESERVE_BYTES: u64 = 10 << 30;
 
 /// What a peer holds before it listens.
 pub(super) struct Resources {
     pub network: Network,
-    pub store: Store,
+    pub stores: Stores,
     pub state: Arc<StateWriter>,
     pub index_path: PathBuf,
 }
@@ -49,17 +48,7 @@ impl Resources {
         let directory = &config.data_directory;
         check_cluster_id(config, &credential)?;
         let feature_level = load_feature_level(directory)?;
-        create_private_directory(directory)?;
-        let disk_bytes = rustix::fs::statvfs(directory)
-            .map_or(u64::MAX, |statistics| statistics.f_blocks.saturating_mul(statistics.f_frsize));
-        let options = StoreOptions {
-            chunk_size: credential.parameters().chunk_size,
-            capacity_bytes: Some(config.capacity_bytes.unwrap_or(disk_bytes / 2)),
-        };
-        let store = Store::open(directory, options)?;
-        let default_reserve_bytes = (disk_bytes / 20).min(MAX_DEFAULT_RESERVE_BYTES);
-        store.set_reserve(config.reserve_bytes.unwrap_or(default_reserve_bytes));
-        adopt_cluster_id(directory, &credential.cluster_id());
+        let stores = Stores::open(config, &credential)?;
         prepare_identity(directory)?;
         let network = match credential.is_fleet() {
             true => Network::new(&credential.derive_peer(directory)?)?,
@@ -68,7 +57,7 @@ impl Resources {
         network.raise_feature_level(feature_level);
         Ok(Self {
             network,
-            store,
+            stores,
             state: Arc::new(StateWriter::load(directory)),
             index_path: directory.join(INDEX_FILE),
         })
@@ -77,6 +66,7 @@ impl Resources {
     pub(super) fn measure_host(
         &self,
         config: &PeerConfig,
+        disks: &DiskSet,
         bound_address: SocketAddr,
         seeds: &[SocketAddr],
     ) -> HostState {
@@ -96,7 +86,7 @@ impl Resources {
         });
         let address = (resolved_address.or_else(|| find_local_address(bound_address, &remotes)))
             .unwrap_or((Ipv4Addr::LOCALHOST, bound_address.port()).into());
-        let usage = self.store.get_usage();
+        let usage = disks.get_usage();
         let (used_bytes, capacity_bytes) = (usage.used_bytes, usage.capacity_bytes);
         HostState {
             address,
@@ -111,6 +101,7 @@ impl Resources {
     pub(super) fn build_core(
         &self,
         config: &PeerConfig,
+        disks: &DiskSet,
         host: HostState,
         seeds: Vec<SocketAddr>,
     ) -> Result<PeerCore, PeerError> {
@@ -138,7 +129,7 @@ impl Resources {
             has_index_database: FileStorage::new(self.index_path.clone()).exists(),
             leave_timeout: config.leave_timeout,
         };
-        let metadata = self.store.load_segment_metadata()?;
-        Ok(PeerCore::new(BootTime::now(), core_config, self.store.get_inventory(), metadata))
+        let metadata = disks.list_disks()[0].store().load_segment_metadata()?;
+        Ok(PeerCore::new(BootTime::now(), core_config, disks.get_inventory(), metadata))
     }
 }

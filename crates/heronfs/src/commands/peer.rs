@@ -20,6 +20,11 @@ pub struct PeerSettings {
     #[arg(long, env = "HERONFS_DATA_DIR", value_name = "DIR")]
     #[serde(alias = "data_dir")]
     pub data_dir: Option<PathBuf>,
+    /// Further directory for chunks, on another disk; repeatable or comma-separated
+    #[arg(long = "storage-dir", env = "HERONFS_STORAGE_DIRS", value_name = "DIR")]
+    #[arg(value_delimiter = ',')]
+    #[serde(alias = "storage_dirs")]
+    pub storage_dirs: Vec<PathBuf>,
     /// Address to listen on
     #[arg(long, env = "HERONFS_LISTEN", value_name = "IP:PORT")]
     pub listen: Option<SocketAddr>,
@@ -31,10 +36,10 @@ pub struct PeerSettings {
     #[arg(num_args = 0..=1, default_missing_value = "true", value_parser = BoolishValueParser::new())]
     #[serde(alias = "always_on")]
     always_on: Option<bool>,
-    /// Most disk space for chunks [default: half of the file system]
+    /// Most disk space for chunks, on all disks [default: half of each file system]
     #[arg(long, env = "HERONFS_CAPACITY", value_name = "SIZE")]
     capacity: Option<Size>,
-    /// Disk space to leave free [default: 5% of the file system, at most 10GiB]
+    /// Disk space to leave free on each disk [default: 5% of the file system, at most 10GiB]
     #[arg(long, env = "HERONFS_RESERVE", value_name = "SIZE")]
     reserve: Option<Size>,
     /// Most chunk bytes per second in each direction [default: no limit]
@@ -98,6 +103,10 @@ fn build_config(arguments: PeerSettings, context: &Context) -> Result<PeerConfig
     let select_span =
         |argument: Option<TimeSpan>, key, default| argument.or(key).map_or(default, |span| span.0);
     Ok(PeerConfig {
+        storage_directories: match arguments.storage_dirs.is_empty() {
+            true => file.storage_dirs,
+            false => arguments.storage_dirs,
+        },
         advertised_address: arguments.advertise.or(file.advertise).map(|address| address.0),
         seeds: context.list_seeds(),
         zone: context.settings.zone.clone().unwrap_or_default().0,

@@ -1,0 +1,108 @@
+//! The disks of one peer. Together they hold at most one counted copy of a chunk.
+
+use std::collections::BTreeMap;
+
+use heronfs_exchange::DiskStatus;
+use heronfs_proto::{BootTime, ChunkBitmap, ChunkId, SegmentId, mix_hash};
+use heronfs_store::Usage;
+
+use super::disk::Disk;
+use crate::PeerInput;
+
+/// Each disk has its own store, queue, threads, monitor, scan and scrub.
+pub(super) struct DiskSet {
+    /// That of the data directory first.
+    disks: Vec<Disk>,
+    /// Why each storage directory without a disk could not be opened.
+    open_failures: Vec<String>,
+}
+
+impl DiskSet {
+    pub(super) fn new(disks: Vec<Disk>, open_failures: Vec<String>) -> Self {
+        Self { disks, open_failures }
+    }
+
+    /// Returns the disks, that of the data directory first.
+    pub(super) fn list_disks(&self) -> &[Disk] {
+        &self.disks
+    }
+
+    /// Returns why each storage directory without a disk could not be opened.
+    pub(super) fn list_open_failures(&self) -> &[String] {
+        &self.open_failures
+    }
+
+    /// Returns whether the chunks of `disk` must leave the inventory, because it has failed and the
+    /// copies on other disks still count. The only disk of a peer keeps serving what it can read.
+    pub(super) fn is_withdrawn(&self, disk: &Disk) -> bool {
+        self.disks.len() > 1 && disk.get_failure().is_some()
+    }
+
+    /// Returns the input that tells the core which disks have failed.
+    pub(super) fn describe_failures(&self) -> PeerInput {
+        let failures: Option<Vec<_>> = self.disks.iter().map(Disk::get_failure).collect();
+        PeerInput::DiskChecked(failures.map(|failures| failures.join("; ")))
+    }
+
+    /// Returns the disk whose inventory has `chunk_id`.
+    pub(super) fn find_disk(&self, chunk_id: ChunkId) -> Option<&Disk> {
+        self.disks.iter().find(|disk| disk.store().get_chunk_length(chunk_id).is_some())
+    }
+
+    /// Returns the disk that has `chunk_id`, or else one with a chance in proportion to its free
+    /// space. So the disks fill together, and the chunks of one file are read from all of them.
+    pub(super) fn select_disk(&self, chunk_id: ChunkId) -> &Disk {
+        let [first, _, ..] = &self.disks[..] else { return &self.disks[0] };
+        let draw_disk = || {
+            let chunk_hash =
+                mix_hash(chunk_id.segment_id().ring_key().0 ^ u64::from(chunk_id.index));
+            let scores = (0..).zip(self.list_working_disks()).map(|(index, disk)| {
+                let Usage { used_bytes, capacity_bytes, .. } = disk.store().get_usage();
+                let free_bytes = capacity_bytes.saturating_sub(used_bytes);
+                let uniform = (mix_hash(chunk_hash ^ index) >> 11) as f64 / (1u64 << 53) as f64;
+                let score = (-uniform).ln_1p().abs() / free_bytes as f64;
+                ((free_bytes <= disk.store().chunk_size().bytes(), score.to_bits()), disk)
+            });
+            scores.min_by_key(|(score, _)| *score).map(|(_, disk)| disk)
+        };
+        self.find_disk(chunk_id).or_else(draw_disk).unwrap_or(first)
+    }
+
+    /// Returns the durable chunks of each segment, from memory.
+    pub(super) fn get_inventory(&self) -> BTreeMap<SegmentId, ChunkBitmap> {
+        let mut inventory = self.disks[0].store().get_inventory();
+        for (segment_id, chunks) in self.disks[1..].iter().flat_map(|it| it.store().get_inventory())
+        {
+            *inventory.entry(segment_id).or_default() |= chunks;
+        }
+        inventory
+    }
+
+    /// Returns the sums over the disks that are not withdrawn.
+    pub(super) fn get_usage(&self) -> Usage {
+        let usages = self.list_working_disks().map(|disk| disk.store().get_usage());
+        let zero = Usage { chunk_count: 0, used_bytes: 0, capacity_bytes: 0 };
+        usages.fold(zero, |sum, usage| Usage {
+            chunk_count: sum.chunk_count + usage.chunk_count,
+            used_bytes: sum.used_bytes + usage.used_bytes,
+            capacity_bytes: sum.capacity_bytes.saturating_add(usage.capacity_bytes),
+        })
+    }
+
+    /// Returns the mean delays of another host's read of one chunk.
+    pub(super) fn get_chunk_status(&self, now: BootTime) -> DiskStatus {
+        let (mut sum, mut disk_count) = (DiskStatus::default(), 0);
+        for status in self.list_working_disks().map(|disk| disk.get_chunk_status(now)) {
+            sum.queue_delay += status.queue_delay;
+            sum.read_time += status.read_time;
+            disk_count += 1;
+        }
+        sum.queue_delay /= disk_count.max(1);
+        sum.read_time /= disk_count.max(1);
+        sum
+    }
+
+    fn list_working_disks(&self) -> impl Iterator<Item = &Disk> {
+        self.disks.iter().filter(|disk| !self.is_withdrawn(disk))
+    }
+}
