@@ -74,7 +74,8 @@ impl Harness {
             },
             replica: ReplicaConfig::new(ClusterParameters::default(), 1_800_000_000, 1),
             uptime: Default::default(),
-            has_index_database: false,
+            positions: Default::default(),
+has_index_database: false,
             history: None,
             leave_timeout: Duration::from_secs(5),
         };

@@ -83,6 +83,11 @@ impl LocalPeer {
         self.is_running() && !self.process.lock().is_paused
     }
 
+    /// Adds `arguments` to the command line of the next starts.
+    pub fn add_arguments(&self, arguments: impl IntoIterator<Item = impl AsRef<std::ffi::OsStr>>) {
+        self.process.lock().command.args(arguments);
+    }
+
     /// Starts the peer unless it is running, and waits until it listens.
     pub fn start(&self) -> Result<(), LocalError> {
         self.spawn()?;

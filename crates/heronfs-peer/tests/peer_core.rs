@@ -64,6 +64,7 @@ fn build_core(index: usize, peer_count: usize, history: Option<StoredHistory>) -
         ring: RingConfig { local, seeds, recent_neighbors: Vec::new(), random_seed },
         replica: ReplicaConfig::new(Default::default(), 0, random_seed),
         uptime: Default::default(),
+        positions: Default::default(),
         has_index_database: false,
         history,
         leave_timeout: LEAVE_TIMEOUT,

@@ -8,6 +8,7 @@ mod discovery;
 mod long_links;
 mod output;
 mod points;
+mod position_choice;
 mod reachability;
 mod ring;
 mod stability;
@@ -16,6 +17,7 @@ mod view;
 
 pub use heronfs_proto::ring::{PeerInfo, RingMessage};
 pub use output::{ConnectionFailure, DownReason, RingEvent, RingOutput};
+pub use position_choice::{POSITION_SURPLUS_TIMEOUT, PositionChoice};
 pub use ring::{Ring, RingConfig};
 pub use swarm::Swarm;
 pub use view::View;

@@ -181,13 +181,36 @@ impl View {
     /// Estimates the number of live peers from the density of the near neighbors. It is exact
     /// below 41 peers, and has a standard deviation of about 16% above.
     pub fn estimate_peer_count(&self) -> usize {
-        let Some([first, last]) = self.windows[0].ends else { return self.near.list_peers().len() };
-        let points = self.near.list_points(self.near.find_successor(first.value), Side::Clockwise);
-        // Each position stands for a share of its peer.
-        let shares = (points.take_while(|point| point.value != last.value))
-            .map(|point| 1.0 / self.near.get_owner(point.owner).get_positions().count() as f64);
-        let span = first.get_key().clockwise_distance_to(last.get_key()).max(1);
-        (shares.sum::<f64>() * (u64::MAX as f64 / span as f64)) as usize
+        let ranges = self.windows.iter().map(Window::get_range);
+        let spans =
+            ranges.map(|range| range.map(|(first, last)| first.clockwise_distance_to(last)));
+        let Some(span_sum) = spans.map(|span| Some(span? as f64)).sum::<Option<f64>>() else {
+            return self.near.list_peers().len();
+        };
+        let share_sum: f64 = self.list_peer_shares().map(|(_, share)| share).sum();
+        (share_sum * (u64::MAX as f64 / span_sum.max(1.0))) as usize
+    }
+
+    /// Returns for each position in each window its peer, and the share of that peer which it stands
+    /// for. With these weights the view is a sample of the ring that does not favor large peers.
+    pub(crate) fn list_peer_shares(&self) -> impl Iterator<Item = (&Arc<PeerInfo>, f64)> {
+        let list_side = move |window: &Window, side| {
+            let (window, start_index) = (*window, window.get_start_index(side));
+            let count = match window.ends {
+                Some(ends) => {
+                    let mut points = self.near.list_points(start_index, side);
+                    points
+                        .position(|it| it.value == ends[side as usize].value)
+                        .map_or(0, |it| it + 1)
+                }
+                None if side == Side::Clockwise => self.near.count_points() - 1,
+                None => 0,
+            };
+            self.near.list_points(start_index, side).take(count)
+        };
+        let points = self.windows.iter().flat_map(move |it| SIDES.map(|side| list_side(it, side)));
+        let peers = points.flatten().map(|point| self.near.get_owner(point.owner));
+        peers.map(|peer| (peer, 1.0 / peer.get_positions().count() as f64))
     }
 
     /// Returns the local peer and its near neighbors, in ID order.

@@ -81,6 +81,8 @@ pub struct PeerSettings {
     pub zone: String,
     /// The disk space that chunks may use.
     pub capacity_bytes: u64,
+    /// The most ring positions that its certificate permits.
+    pub max_position_count: u8,
     /// What its history and its setting say about the host's availability.
     pub uptime: UptimeRating,
     /// Foreground traffic uses much of the link in any direction, and in the receiving one.
@@ -92,6 +94,7 @@ impl Default for PeerSettings {
         Self {
             zone: String::new(),
             capacity_bytes: 1 << 40,
+            max_position_count: heronfs_proto::MAX_POSITION_COUNT,
             uptime: UptimeRating::default(),
             busy_flags: [false; 2],
         }

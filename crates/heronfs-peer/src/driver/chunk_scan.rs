@@ -94,7 +94,11 @@ async fn restore_chunk(
     let (chunk_id, byte_count) = (chunk.chunk_id, chunk.length.into());
     let class = DiskClass::Replication(TrafficClass::Repair);
     // A pull has replaced the file, on another disk.
-    if plane.verify_chunk(class, chunk_id).await == VerifyOutcome::Intact {
+    let is_replaced = plane
+        .disks
+        .find_disk(chunk_id)
+        .is_some_and(|it| !Arc::ptr_eq(&it.condition, &disk.condition));
+    if is_replaced && plane.verify_chunk(class, chunk_id).await == VerifyOutcome::Intact {
         let remove = move |store: &Store| store.remove_corrupt_file(&chunk);
         return disk.run_blocking(Priority::Background, remove).await;
     }

@@ -1,6 +1,6 @@
 //! The control thread: it feeds the [`PeerCore`] and performs its outputs, and never blocks.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -143,7 +143,7 @@ impl ControlLoop {
     }
 
     fn close_distant_connections(&self) {
-        let neighbors: Vec<_> = self.core.view().list_contacts().map(Target::from).collect();
+        let neighbors = BTreeSet::from_iter(self.core.view().list_contacts().map(Target::from));
         self.pool
             .close_idle_connections(DISTANT_IDLE_TIMEOUT, |target| neighbors.contains(&target));
     }
@@ -236,6 +236,7 @@ impl ControlLoop {
                 self.state.persist_state(|state| state.recent_neighbors = contacts);
             }
             PeerOutput::PersistHistory(history) => self.state.persist_history(history),
+            PeerOutput::PersistPositions(choice) => self.state.persist_positions(choice),
             PeerOutput::PersistRetiring(is_retiring) => {
                 self.state.persist_state(|state| state.is_retiring = is_retiring);
             }

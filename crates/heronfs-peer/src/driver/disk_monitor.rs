@@ -132,7 +132,9 @@ async fn run_monitor(plane: &DataPlane, disk: &Disk, interval: Duration, disk_ti
             if had_failed && !has_failed {
                 disk.condition.scan_request.notify_one();
             }
-            plane.core.send_input(plane.disks.describe_failures()).await;
+            for input in plane.disks.describe_failures() {
+                plane.core.send_input(input).await;
+            }
             // This repeats, because a write that had started can still finish.
             if plane.disks.is_withdrawn(disk) {
                 withdraw_chunks(plane, disk, disk.store().forget_all_chunks()).await;

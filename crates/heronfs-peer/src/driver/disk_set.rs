@@ -38,10 +38,18 @@ impl DiskSet {
         self.disks.len() > 1 && disk.get_failure().is_some()
     }
 
-    /// Returns the input that tells the core which disks have failed.
-    pub(super) fn describe_failures(&self) -> PeerInput {
-        let failures: Option<Vec<_>> = self.disks.iter().map(Disk::get_failure).collect();
-        PeerInput::DiskChecked(failures.map(|failures| failures.join("; ")))
+    /// Returns the inputs that tell the core which disks have failed.
+    pub(super) fn describe_failures(&self) -> [PeerInput; 2] {
+        let failures = Vec::from_iter(self.disks.iter().map(Disk::get_failure));
+        let has_working_disk = failures.contains(&None);
+        let includes_data_directory = has_working_disk && failures[0].is_some();
+        let mut causes =
+            Vec::from_iter(failures.into_iter().flatten().chain(self.open_failures.clone()));
+        let total_failure = (!has_working_disk).then(|| std::mem::take(&mut causes).join("; "));
+        [
+            PeerInput::SomeDisksFailed { causes, includes_data_directory },
+            PeerInput::DiskChecked(total_failure),
+        ]
     }
 
     /// Returns the disk whose inventory has `chunk_id`.

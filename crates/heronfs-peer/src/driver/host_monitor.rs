@@ -13,6 +13,7 @@ use super::disk::{Disk, Priority};
 use super::host::{
     Interface, find_local_address, get_unix_seconds, resolve_advertised_name, resolve_seeds,
 };
+use super::position_file::get_position_limit;
 use super::state_file::StateWriter;
 use super::timer::Timer;
 use crate::{HostState, PeerConfig, PeerInput};
@@ -50,10 +51,15 @@ impl HostMonitor {
     ) {
         // `Instant` does not count suspend, so a suspended host is down for that time.
         let (started_at, mut recorded_seconds) = (Instant::now(), 0);
+        let mut position_limit = None;
         loop {
             timer.sleep_until(BootTime::now() + MEASUREMENT_INTERVAL).await;
             self.plane.pulls.remove_expired();
             self.plane.disks.list_disks().iter().for_each(Disk::sample_device);
+            let limit = get_position_limit(&self.plane.network);
+            if position_limit.replace(limit) != Some(limit) {
+                self.plane.core.send_input(PeerInput::PositionLimit(limit)).await;
+            }
             let previous = host;
             let running_seconds = started_at.elapsed().as_secs() - recorded_seconds;
             if running_seconds >= ADDRESS_INTERVAL.as_secs() {

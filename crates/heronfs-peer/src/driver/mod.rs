@@ -34,6 +34,7 @@ mod limiter;
 mod machine_registry;
 mod memory;
 mod metrics;
+mod position_file;
 mod pull;
 mod reads;
 mod running_operations;

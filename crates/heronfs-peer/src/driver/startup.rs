@@ -19,6 +19,7 @@ use super::enrollment::{load_peer_credential, prepare_identity};
 use super::feature_level::load_feature_level;
 use super::history_files::load_history;
 use super::host::{find_local_address, get_unix_seconds, resolve_advertised_name};
+use super::position_file::{get_position_limit, load_positions};
 use super::state_file::StateWriter;
 use super::storage_directories::Stores;
 use crate::{CoreConfig, HostState, MAX_ZONE_BYTES, PeerConfig, PeerCore};
@@ -126,6 +127,8 @@ impl Resources {
             ring: RingConfig { local, seeds, recent_neighbors, random_seed: rand::random() },
             replica,
             uptime: host.uptime,
+            positions: load_positions(&config.data_directory)
+                .limit_to(get_position_limit(&self.network)),
             has_index_database: FileStorage::new(self.index_path.clone()).exists(),
             leave_timeout: config.leave_timeout,
         };

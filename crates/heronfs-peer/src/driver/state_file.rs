@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use heronfs_proto::codec::{decode_record, encode_record};
 use heronfs_proto::{ChunkId, Contact, SegmentId};
+use heronfs_ring::PositionChoice;
 use heronfs_store::{Store, StoreError, write_file_atomically};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -17,6 +18,7 @@ use super::data_plane::CoreHandle;
 use super::disk::{Disk, Priority};
 use super::history_files::store_history;
 use super::host::get_unix_seconds;
+use super::position_file::store_positions;
 use crate::uptime::UptimeHistory;
 use crate::{PeerInput, StoredHistory};
 
@@ -61,6 +63,7 @@ struct Pending {
     state: PeerState,
     is_state_changed: bool,
     history: Option<StoredHistory>,
+    positions: Option<PositionChoice>,
     metadata: BTreeMap<SegmentId, Option<Vec<u8>>>,
 }
 
@@ -80,8 +83,13 @@ impl StateWriter {
             uptime: UptimeHistory::new(get_unix_seconds()),
             scrub_cursor: None,
         });
-        let pending =
-            Pending { state, is_state_changed: false, history: None, metadata: BTreeMap::new() };
+        let pending = Pending {
+            state,
+            is_state_changed: false,
+            history: None,
+            positions: None,
+            metadata: BTreeMap::new(),
+        };
         Self { path, pending: pending.into(), has_updates: Notify::new(), write_lock: ().into() }
     }
 
@@ -100,6 +108,11 @@ impl StateWriter {
 
     pub(super) fn persist_history(&self, history: StoredHistory) {
         self.pending.lock().history = Some(history);
+        self.has_updates.notify_one();
+    }
+
+    pub(super) fn persist_positions(&self, choice: PositionChoice) {
+        self.pending.lock().positions = Some(choice);
         self.has_updates.notify_one();
     }
 
@@ -142,16 +155,21 @@ impl StateWriter {
     /// Writes what has changed, which blocks. Returns the state if it was written.
     pub(super) fn write_updates(&self, store: &Store) -> Result<Option<PeerState>, StoreError> {
         let _guard = self.write_lock.lock();
-        let (state, history, metadata) = {
+        let (state, history, positions, metadata) = {
             let mut pending = self.pending.lock();
             let is_changed = std::mem::take(&mut pending.is_state_changed);
             let state = is_changed.then(|| pending.state.clone());
-            (state, pending.history, std::mem::take(&mut pending.metadata))
+            (state, pending.history, pending.positions, std::mem::take(&mut pending.metadata))
         };
         let metadata_result = self.write_metadata(store, metadata);
+        let directory = self.path.parent().expect("the path is in a directory");
         if let Some(history) = history {
-            store_history(self.path.parent().expect("the path is in a directory"), history)?;
+            store_history(directory, history)?;
             self.pending.lock().history.take_if(|latest| *latest == history);
+        }
+        if let Some(positions) = positions {
+            store_positions(directory, positions)?;
+            self.pending.lock().positions.take_if(|latest| *latest == positions);
         }
         if let Some(state) = &state {
             write_file_atomically(&self.path, &encode_record(state))?;

@@ -19,7 +19,7 @@ pub enum PeerFault {
     Unreachable,
     /// No other peer answers it.
     Isolated,
-    /// Its data directory is missing or refuses writes.
+    /// Its data directory or a storage directory is missing or refuses writes.
     DiskFailed,
     /// Its index database cannot be opened or written.
     IndexFailed,
@@ -45,6 +45,10 @@ impl PeerFault {
 pub(super) struct Faults {
     /// The warning for each current fault.
     pub warnings: BTreeMap<PeerFault, String>,
+    /// The disk of the data directory has failed, and another one works.
+    pub is_data_directory_failed: bool,
+    /// The warning about the failed disks while another one works.
+    partial_disk_warning: Option<String>,
     /// The time since which no other peer is known to be live.
     isolated_since: Option<BootTime>,
     /// The last error of a call to a seed since then.
@@ -86,9 +90,29 @@ impl PeerCore {
         let warning = cause.map(|cause| {
             format!("the disk has failed, so the peer's copies are not counted: {cause}")
         });
-        if self.set_fault(PeerFault::DiskFailed, warning) {
+        self.set_fault(PeerFault::DiskFailed, warning.or(self.faults.partial_disk_warning.clone()));
+        if self.view().local().disk_failed != has_failed {
             self.ring.update_local(now, |local| local.disk_failed = has_failed);
         }
+    }
+
+    /// The peer's other copies still count. Without its data directory it gives up its index roles.
+    pub(super) fn set_partial_disk_failure(
+        &mut self,
+        causes: Vec<String>,
+        includes_data_directory: bool,
+    ) {
+        self.faults.is_data_directory_failed = includes_data_directory;
+        self.faults.partial_disk_warning = (!causes.is_empty()).then(|| {
+            format!(
+                "a disk has failed, so only the copies on the others count: {}",
+                causes.join("; ")
+            )
+        });
+        if !self.view().local().disk_failed {
+            self.set_fault(PeerFault::DiskFailed, self.faults.partial_disk_warning.clone());
+        }
+        self.handle_local_change();
     }
 
     /// Applies a change of the local `PeerInfo`.

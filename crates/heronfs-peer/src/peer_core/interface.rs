@@ -12,7 +12,7 @@ use heronfs_proto::{
     ChunkBitmap, ChunkId, Contact, Identity, PeerId, SegmentDigest, SegmentHashes, SegmentId,
 };
 use heronfs_replica::{ChunkRead, ChunkReadResult, ReplicaConfig};
-use heronfs_ring::{ConnectionFailure, RingConfig};
+use heronfs_ring::{ConnectionFailure, PositionChoice, RingConfig};
 use heronfs_routing::CallId;
 
 use super::StoredHistory;
@@ -27,6 +27,8 @@ pub struct CoreConfig {
     pub replica: ReplicaConfig,
     /// The initial [`HostState::uptime`].
     pub uptime: UptimeRating,
+    /// The last [`PeerOutput::PersistPositions`], within the first [`PeerInput::PositionLimit`].
+    pub positions: PositionChoice,
     /// The index database exists, so the `IndexService` must run from the start.
     pub has_index_database: bool,
     /// The last [`PeerOutput::PersistHistory`], or `None` if this peer ID has never had a neighbor.
@@ -113,8 +115,18 @@ pub enum PeerInput {
     /// Ends a [`PeerOutput::CountChunkFiles`]. The error is the reason why the files cannot be
     /// listed or read.
     ChunkFilesCounted(RequestToken, Result<u64, String>),
-    /// The reason why the disk is unusable, or `None` if it works.
+    /// The reason why every disk is unusable, or `None` if one works.
     DiskChecked(Option<String>),
+    /// The disks that are unusable while another works. The driver reports their chunks as lost.
+    SomeDisksFailed {
+        /// The reason for each; empty if there is none.
+        causes: Vec<String>,
+        /// One of them has the index.
+        includes_data_directory: bool,
+    },
+    /// The most ring positions that the feature level and the certificate permit. The peer keeps its
+    /// initial number until the first such input.
+    PositionLimit(u8),
     /// Ends a [`PeerOutput::DialBack`].
     DialBackFinished(Contact, DialOutcome),
     /// This value of [`PeerOutput::PersistRetiring`] is durable.
@@ -173,6 +185,8 @@ pub enum PeerOutput {
     PersistNeighbors(Vec<Contact>),
     /// Store `history` of the next start, no later than the next [`Self::PersistNeighbors`].
     PersistHistory(StoredHistory),
+    /// Store `positions` of the next start. The record may be lost or old.
+    PersistPositions(PositionChoice),
     /// Store `retiring` of the local peer for the next start.
     PersistRetiring(bool),
     /// The leave is complete. Flush the messages before this output, then end the process.

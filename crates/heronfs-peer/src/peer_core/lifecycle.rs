@@ -31,7 +31,10 @@ impl PeerCore {
         let local = self.view().local();
         if local.leaving {
             Availability::Leaving
-        } else if local.retiring || !local.has_counted_copies() {
+        } else if local.retiring
+            || !local.has_counted_copies()
+            || self.faults.is_data_directory_failed
+        {
             Availability::Retiring
         } else {
             Availability::Available

@@ -7,6 +7,7 @@ mod index_adapter;
 mod index_checks;
 mod interface;
 mod lifecycle;
+mod positions;
 mod procedures;
 mod requests;
 mod status;
@@ -31,6 +32,7 @@ pub use self::history::StoredHistory;
 use self::index_adapter::IndexState;
 pub use self::interface::*;
 use self::lifecycle::Phase;
+use self::positions::Positions;
 use self::procedures::{Completion, LookupUser, Procedures};
 use self::voters::{HostedGroups, VoterRecords};
 
@@ -44,6 +46,7 @@ pub struct PeerCore {
     index: IndexState,
     hosted_groups: HostedGroups,
     voter_records: VoterRecords,
+    positions: Positions,
     phase: Phase,
     leave_timeout: Duration,
     host: HostState,
@@ -78,6 +81,8 @@ impl PeerCore {
         metadata: BTreeMap<SegmentId, Vec<u8>>,
     ) -> Self {
         config.uptime.update_peer(&mut config.ring.local, false);
+        config.ring.local.extra_position_count = config.positions.extra_count;
+        let positions = Positions::new(config.positions, config.replica.start_unix_seconds);
         let ring = Ring::new(now, config.ring);
         let local = ring.view().local().clone();
         let mut core = Self {
@@ -93,6 +98,7 @@ impl PeerCore {
             index: IndexState::default(),
             hosted_groups: HostedGroups::default(),
             voter_records: VoterRecords::default(),
+            positions,
             phase: Phase::Running,
             leave_timeout: config.leave_timeout,
             host: HostState {
@@ -244,6 +250,10 @@ impl PeerCore {
                 self.outputs.push_back(PeerOutput::Reply(token, response));
             }
             PeerInput::DiskChecked(failure) => self.set_disk_failure(now, failure),
+            PeerInput::SomeDisksFailed { causes, includes_data_directory } => {
+                self.set_partial_disk_failure(causes, includes_data_directory)
+            }
+            PeerInput::PositionLimit(max_count) => self.set_position_limit(now, max_count),
             PeerInput::DialBackFinished(contact, outcome) => {
                 self.ring.finish_dial_back(contact, outcome);
             }
@@ -268,6 +278,7 @@ impl PeerCore {
         if is_due(self.ring.poll_timeout()) {
             self.ring.handle_timeout(now);
             self.check_isolation(now);
+            self.evaluate_positions(now);
             self.drain_components(now);
         }
         if is_due(self.replica.poll_timeout()) {

@@ -76,6 +76,7 @@ impl PeerCore {
     fn list_warnings(&self, now: BootTime) -> Vec<String> {
         let mut warnings: Vec<_> = self.faults.warnings.values().cloned().collect();
         warnings.extend(self.list_unreachable_peers().map(describe_unreachable_peer));
+        warnings.extend(self.positions.get_warning());
         if let Some((detected_at, counted, ignored)) = self.last_clone
             && now - detected_at < CLONE_WARNING_LIFETIME
         {

@@ -20,8 +20,8 @@ pub struct PeerSettings {
     #[arg(long, env = "HERONFS_DATA_DIR", value_name = "DIR")]
     #[serde(alias = "data_dir")]
     pub data_dir: Option<PathBuf>,
-    /// Further directory for chunks, on another disk; repeatable or comma-separated
-    #[arg(long = "storage-dir", env = "HERONFS_STORAGE_DIRS", value_name = "DIR")]
+    /// Further directories for chunks, one on each other disk; repeatable or comma-separated
+    #[arg(long, env = "HERONFS_STORAGE_DIRS", value_name = "DIR")]
     #[arg(value_delimiter = ',')]
     #[serde(alias = "storage_dirs")]
     pub storage_dirs: Vec<PathBuf>,

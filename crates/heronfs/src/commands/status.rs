@@ -57,6 +57,7 @@ fn describe_peer(peer: &PeerSummary) -> Value {
         "host_name": peer.host_name,
         "zone": peer.zone,
         "availability_tier": peer.get_availability_tier().get_name(),
+        "position_count": peer.get_positions().count(),
         "used_bytes": peer.used_bytes,
         "capacity_bytes": peer.capacity_bytes,
         "is_stable": peer.is_stable,

@@ -296,6 +296,7 @@ pub fn build_settings(
     };
     let zone = options.get_building(HostId(index)).map(|building| format!("building-{building}"));
     PeerSettings {
+        max_position_count: heronfs_proto::MAX_POSITION_COUNT,
         zone: zone.unwrap_or_default(),
         capacity_bytes: capacity_bytes as u64,
         uptime,

@@ -12,7 +12,7 @@ use heronfs_index::IndexStorage;
 use heronfs_peer::{CoreConfig, HostState, PeerCore, PeerInput, PeerOutput};
 use heronfs_proto::{ChunkId, Contact, Incarnation};
 use heronfs_replica::ReplicaConfig;
-use heronfs_ring::{MAX_NEIGHBOR_COUNT, PeerInfo, RingConfig};
+use heronfs_ring::{PeerInfo, RingConfig};
 use rand::RngExt;
 
 use crate::calls::{CallReply, CallRequest, CallToken, Caller};
@@ -90,18 +90,21 @@ impl Simulation {
             replica,
             uptime,
             leave_timeout: self.config.leave_timeout,
+            positions: content.positions.limit_to(host.settings.max_position_count),
             has_index_database: content.index.exists(),
             // A simulated wipe keeps the peer ID, so no peer is new, and none is a substitute.
             history: Some(content.history),
         };
         let inventory =
             content.segments.iter().map(|(&segment_id, segment)| (segment_id, segment.held));
-        let core = PeerCore::new(
+        let mut core = PeerCore::new(
             host.get_boot_time(self.now),
             config,
             inventory.collect(),
             content.metadata.clone(),
         );
+        let position_limit = PeerInput::PositionLimit(host.settings.max_position_count);
+        core.handle_input(host.get_boot_time(self.now), position_limit);
         host.peer = Some(Box::new(PeerProcess {
             core,
             index: IndexThread::default(),
@@ -137,7 +140,14 @@ impl Simulation {
 
     /// Changes the settings of a peer. A new zone takes effect at its next start.
     pub fn update_settings(&mut self, host_id: HostId, update: impl FnOnce(&mut PeerSettings)) {
-        update(&mut self.hosts[host_id.0].settings);
+        let settings = &mut self.hosts[host_id.0].settings;
+        let previous_limit = settings.max_position_count;
+        update(settings);
+        if let limit = settings.max_position_count
+            && limit != previous_limit
+        {
+            self.queue_peer_input(host_id, PeerInput::PositionLimit(limit));
+        }
         self.report_host_state(host_id);
     }
 
@@ -262,12 +272,14 @@ impl Simulation {
                 PeerOutput::PersistMetadata(..)
                 | PeerOutput::PersistNeighbors(_)
                 | PeerOutput::PersistHistory(_)
+                | PeerOutput::PersistPositions(_)
                     if !disk.is_writable() => {}
                 PeerOutput::PersistMetadata(segment_id, metadata) => {
                     disk.write_metadata(self.now, segment_id, metadata)
                 }
                 PeerOutput::PersistNeighbors(contacts) => disk.write_neighbors(self.now, contacts),
                 PeerOutput::PersistHistory(history) => disk.content.history = history,
+                PeerOutput::PersistPositions(choice) => disk.content.positions = choice,
                 PeerOutput::PersistRetiring(is_retiring) => {
                     disk.content.is_retiring = is_retiring;
                     self.queue_peer_input(host_id, PeerInput::RetiringPersisted(is_retiring));
@@ -277,7 +289,8 @@ impl Simulation {
         }
         let core = &self.get_process(host_id).core;
         let (neighbor_count, deadline) = (core.view().count_neighbors(), core.poll_timeout());
-        assert!(neighbor_count <= MAX_NEIGHBOR_COUNT, "{host_id:?} has {neighbor_count} neighbors");
+        let limit = core.view().get_neighbor_limit();
+        assert!(neighbor_count <= limit, "{host_id:?} has {neighbor_count} neighbors");
         self.arm_timer(host_id, deadline);
     }
 }

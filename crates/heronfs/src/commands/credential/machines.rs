@@ -25,7 +25,7 @@ pub struct TokenArguments {
     /// Validity of each certificate of these machines, which renew it themselves [default: 90d]
     #[arg(long, value_name = "DURATION")]
     certificate_lifetime: Option<TimeSpan>,
-    /// Most ring positions that the certificate permits each machine; this release takes one
+    /// Most ring positions that each machine may take; a server needs up to 64 to fill its disks
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u16).range(1..))]
     max_ring_positions: u16,
 }
