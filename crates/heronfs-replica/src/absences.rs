@@ -54,6 +54,8 @@ pub(crate) struct Absences {
     pub deadline: Deadline,
     /// The verdict on the latest view.
     pub is_mass_absence: bool,
+    /// A neighbor has arrived or departed since that verdict.
+    is_changed: bool,
     timeout_seconds: u32,
     absences: BTreeMap<PeerId, Absence>,
     /// The absences that have a [`Marker`].
@@ -71,6 +73,7 @@ impl Absences {
         Self {
             deadline: Deadline(Some(now + REVIEW_INTERVAL)),
             is_mass_absence: false,
+            is_changed: true,
             timeout_seconds: u32::try_from(config.absence_timeout.as_secs()).unwrap_or(u32::MAX),
             absences: config.former_neighbor_ids.iter().map(describe_peer).collect(),
             stored: BTreeSet::new(),
@@ -84,6 +87,7 @@ impl Absences {
     }
 
     pub fn record_departure(&mut self, time: u32, peer: &PeerInfo) {
+        self.is_changed = true;
         if !peer.retiring && self.absences.len() < MAX_ABSENCE_COUNT {
             let (peer_id, extra_position_count) = (peer.peer_id(), peer.extra_position_count);
             let zone_hash = hash_zone(&peer.zone);
@@ -93,6 +97,7 @@ impl Absences {
     }
 
     pub fn record_arrival(&mut self, peer_id: PeerId) {
+        self.is_changed = true;
         self.absences.remove(&peer_id);
     }
 
@@ -104,6 +109,7 @@ impl Absences {
             time.abs_diff(absence.since) < max_seconds
                 && view.is_in_near_range(absence.get_positions())
         });
+        self.is_changed = true;
         self.update_verdicts(time, view);
         let current = BTreeSet::from_iter(self.absences.values().copied());
         for absence in current.symmetric_difference(&self.stored) {
@@ -113,6 +119,9 @@ impl Absences {
     }
 
     pub fn update_verdicts(&mut self, time: u32, view: &View) {
+        if !std::mem::take(&mut self.is_changed) {
+            return;
+        }
         self.is_mass_absence = self.has_absent_share(time, view, 0, ABSENT_DIVISOR);
         if self.has_absent_share(time, view, self.get_long_seconds(), LONG_ABSENT_DIVISOR) {
             self.long_absence_time = Some(time);

@@ -8,7 +8,7 @@ use heronfs_ring::SWARM_PEERS_PER_SIDE;
 
 /// The availability tier ranks peers until this many copies are on the best one in the swarm, so that
 /// the loss of one needs no repair. The other copies go anywhere, which spreads the load of readers.
-const BEST_TIER_COPY_COUNT: usize = 4;
+pub(super) const BEST_TIER_COPY_COUNT: usize = 4;
 /// A peer's tier earns it a segment only while it uses less than element `i` of its capacity, where `i`
 /// copies are already on that or better tiers. So later files still get their first copies there.
 const TIER_SPACE_PERCENTS: [u64; BEST_TIER_COPY_COUNT] = [PULL_LIMIT_PERCENT, 78, 68, 55];

@@ -2,11 +2,13 @@
 
 use std::cmp::Reverse;
 
-use heronfs_proto::RingKey;
 use heronfs_proto::ring::PeerInfo;
+use heronfs_proto::{AvailabilityTier, RingKey};
 use heronfs_ring::PLACEMENT_PEERS_PER_SIDE;
 
-use super::rank::{PeerClass, RankPurpose, Ranking, compute_rendezvous_hash, get_free_bytes};
+use super::rank::{
+    BEST_TIER_COPY_COUNT, PeerClass, RankPurpose, Ranking, compute_rendezvous_hash, get_free_bytes,
+};
 
 /// A copy that should move.
 #[derive(Clone, Copy, Debug)]
@@ -53,7 +55,16 @@ pub fn select_tier_move<'a>(
         others.for_each(|holder| ranking.count_copy(holder));
         let receiver = ranking.peek_best()?;
         let tier = ranking.get_effective_tier(receiver);
-        tier.is_worth_move_from(mover.get_availability_tier())
-            .then_some(TierMove { mover, receiver })
+        (tier.is_worth_move_from(mover.get_availability_tier())
+            && !is_nearly_covered(holders, tier))
+        .then_some(TierMove { mover, receiver })
     })
+}
+
+/// Returns whether `holders` would have enough copies on `tier` but for one that is a tier worse.
+/// Luck demotes holders and promotes other peers every week, so that moves nothing.
+fn is_nearly_covered(holders: &[&PeerInfo], tier: AvailabilityTier) -> bool {
+    let tiers = holders.iter().map(|holder| holder.get_availability_tier());
+    tiers.clone().filter(|it| *it <= tier).count() + 1 >= BEST_TIER_COPY_COUNT
+        && tiers.filter(|it| !tier.is_worth_move_from(*it)).count() >= BEST_TIER_COPY_COUNT
 }

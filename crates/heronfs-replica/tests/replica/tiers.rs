@@ -79,6 +79,22 @@ fn history_that_differs_by_one_tier_moves_nothing() {
 }
 
 #[test]
+fn holder_that_loses_one_tier_moves_no_copy_and_one_that_loses_two_does() {
+    let (mut cluster, segment_ids) =
+        start_with_changed_tiers(1, 6, AvailabilityTier::RARELY_OFF, AvailabilityTier::OFTEN_OFF);
+    cluster.advance_time(seconds(600));
+    let (index, pull_count) =
+        (*cluster.list_holders(segment_ids[0]).first().unwrap(), cluster.pull_count);
+    for (tier, move_count) in
+        [(AvailabilityTier::SOMETIMES_OFF, 0), (AvailabilityTier::OFTEN_OFF, 1)]
+    {
+        cluster.update_peer(index, |info| info.availability_tier = Some(tier));
+        cluster.advance_time(seconds(600));
+        assert_eq!(cluster.pull_count - pull_count, move_count * CHUNK_COUNT);
+    }
+}
+
+#[test]
 fn moves_wait_for_busy_links_an_absent_holder_and_the_upgrade_of_every_member() {
     type Obstacle = fn(&mut Cluster, bool);
     let obstacles: [Obstacle; 4] = [

@@ -136,6 +136,26 @@ mod tests {
     }
 
     #[test]
+    fn long_weekend_after_the_moves_of_an_upgrade_costs_no_file_and_no_refill() {
+        let arguments = "campus --peers 50 --files 6 --readers 2 outage weekend --day-one \
+                         --hints late --volumes 4 --idle-seconds 1200 --absence-timeout-seconds 90 \
+                         --with-return";
+        let report = run_scenario(&Options::parse_from(arguments.split(' ')), 1);
+        assert!(report.violations.is_empty(), "{report}");
+        assert!(report.get_figure("idle_pull_tb") > 0.01, "{report}");
+        assert!(report.get_figure("expected_unavailable_files_if_instant") < 0.001, "{report}");
+    }
+
+    #[test]
+    fn weeks_move_copies_only_where_peers_have_habits() {
+        let report = run_command("weeks --day-one --hints never");
+        assert!(report.get_figure("first_pass_tb") > 0.0, "{report}");
+        assert!(report.get_figure("instant_weekend_files") < 0.01, "{report}");
+        let report = run_command("weeks --new-peers --without-habits");
+        assert_eq!(report.get_figure("mean_weekly_move_tb"), 0.0, "{report}");
+    }
+
+    #[test]
     fn deletion_of_every_file_causes_no_repair_and_few_queries() {
         let report = run_command("deletion");
         assert!(report.violations.is_empty(), "{report}");
