@@ -31,7 +31,7 @@ pub struct PeerInfo {
     pub used_bytes: u64,
     /// The bytes that its chunks may occupy.
     pub capacity_bytes: u64,
-    /// Its self-measured uptime in the worst hour of the day.
+    /// For release 0.2.0, which ranks peers by it: the uptime that stands for its availability tier.
     pub min_hourly_uptime_percent: u8,
     /// Its host's network link is busy.
     pub link_busy: bool,

@@ -46,8 +46,6 @@ pub use plan::rank::{
 pub use plan::tier::{TierMove, select_tier_move};
 pub use stored_metadata::requires_metadata_sync;
 
-/// The uptime from which release 0.2.0 prefers a peer.
-pub const STABLE_UPTIME_PERCENT: u8 = 55;
 /// The largest number of outstanding [`ReplicaOutput::Pull`]s.
 pub const MAX_ACTIVE_PULL_COUNT: usize = 16;
 /// The largest number of segments in one [`IndexCheck::Statuses`].

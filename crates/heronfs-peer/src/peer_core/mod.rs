@@ -83,6 +83,8 @@ impl PeerCore {
         config.uptime.update_peer(&mut config.ring.local, false);
         config.ring.local.extra_position_count = config.positions.extra_count;
         let positions = Positions::new(config.positions, config.replica.start_unix_seconds);
+        config.replica.former_neighbor_ids =
+            config.ring.recent_neighbors.iter().map(|contact| contact.peer_id).collect();
         let ring = Ring::new(now, config.ring);
         let local = ring.view().local().clone();
         let mut core = Self {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use heronfs_proto::admin::{PeerStatus, PeerSummary};
 use heronfs_proto::ring::PeerInfo;
 use heronfs_proto::{BootTime, Contact};
-use heronfs_replica::{STABLE_UPTIME_PERCENT, accepts_uploads};
+use heronfs_replica::accepts_uploads;
 
 use super::PeerCore;
 use super::faults::describe_unreachable_peer;
@@ -19,7 +19,7 @@ fn summarize_peer(peer: &PeerInfo) -> PeerSummary {
         zone: peer.zone.clone(),
         used_bytes: peer.used_bytes,
         capacity_bytes: peer.capacity_bytes,
-        is_stable: peer.min_hourly_uptime_percent >= STABLE_UPTIME_PERCENT,
+        is_stable: peer.min_hourly_uptime_percent > 50,
         is_link_busy: peer.link_busy,
         is_leaving: peer.leaving,
         is_retiring: peer.retiring,
