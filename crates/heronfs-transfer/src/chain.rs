@@ -35,6 +35,8 @@ const MAX_SPARE_LOAD: usize = 1;
 pub struct Chain {
     state: Arc<Mutex<ChainState>>,
     pub(crate) head_rotation: Arc<HeadRotation>,
+    /// The recent seconds that its head took for each byte of `transmit_window`.
+    pub(crate) head_pace: Arc<Mutex<Option<f64>>>,
     pub(crate) transmit_window: Arc<Window>,
     pub(crate) holder_replaced: Arc<Notify>,
     target_copies: usize,
@@ -65,6 +67,7 @@ impl Chain {
         Self {
             state,
             head_rotation: Arc::default(),
+            head_pace: Arc::default(),
             transmit_window: Window::new(TRANSMIT_WINDOW_BYTES),
             holder_replaced: Arc::default(),
             target_copies,
@@ -201,7 +204,8 @@ impl Penalties {
             let max_load = loads.get_load(holder.peer_id).min(MAX_SPARE_LOAD + 1);
             let is_usable = |spare: &Contact| {
                 loads.get_load(spare.peer_id) < max_load
-                    && count_copies(spare) <= count_copies(&holder)
+                    && count_copies(spare).0 <= count_copies(&holder).0
+                    && count_copies(spare).1 <= count_copies(&holder).1
                     && !self.is_penalized(now, spare.peer_id)
             };
             let spares = (holder_count..candidates.len())
@@ -442,6 +446,36 @@ pub(crate) mod tests {
         penalties.add_failure(BootTime::ZERO, PeerId(1), UploadFailure::Busy);
         let holders = penalties.select_holders(BootTime::ZERO, &build_chain(), 0, &[], |_| false);
         assert_eq!(holders, [0, 2, 3, 4, 5, 7].map(build_contact));
+    }
+
+    fn claim_ids(loads: &mut HolderLoads, chain: &Chain) -> Vec<u128> {
+        let penalties = Penalties::default();
+        penalties.claim_holders(BootTime::ZERO, chain, loads, |_| false);
+        let holders = penalties.select_holders(BootTime::ZERO, chain, 0, &[], |_| false);
+        holders.iter().map(|contact| contact.peer_id.0).collect()
+    }
+
+    #[test]
+    fn parallel_chains_share_holders_only_without_a_less_loaded_spare() {
+        let mut loads = HolderLoads::default();
+        let chains = [(); 4].map(|()| Chain::new((0..5).map(build_contact).collect(), 3));
+        let holder_ids = chains.each_ref().map(|chain| claim_ids(&mut loads, chain));
+        assert_eq!(holder_ids, [[0, 1, 2], [0, 4, 3], [3, 1, 2], [0, 1, 4]]);
+        assert_eq!(claim_ids(&mut loads, &chains[0]), [0, 1, 2], "a running chain stays");
+        assert_eq!(loads.count_chains(), 4);
+        drop(chains);
+        assert_eq!((loads.count_chains(), loads.get_load(PeerId(0))), (0, 0));
+    }
+
+    #[test]
+    fn parallel_chain_keeps_its_spread_over_zones() {
+        let build_chain = || {
+            let zones =
+                [(0, "a"), (1, "b"), (2, "a"), (3, "a")].map(|(id, it)| (PeerId(id), it.into()));
+            Chain::new((0..4).map(build_contact).collect(), 2).with_zones(zones.into())
+        };
+        let (mut loads, chains) = (HolderLoads::default(), [build_chain(), build_chain()]);
+        assert_eq!(chains.each_ref().map(|chain| claim_ids(&mut loads, chain)), [[0, 1], [2, 1]]);
     }
 
     #[test]

@@ -1,7 +1,8 @@
 //! The periodic change of a chain's head.
 //!
 //! A slow head limits the whole chain and has nothing to be compared with. After a change it is
-//! behind a faster holder, where it is detected.
+//! behind a faster holder, where it is detected. Parallel chains compare their heads with each other, so
+//! only one that is slower than the others changes.
 //!
 //! The new head was the second holder. If it received from the old head and from the writer at once,
 //! the queue in front of its link would fill. Every link of a chain is full, so that queue would never
@@ -37,14 +38,16 @@ struct Schedule {
 
 impl HeadRotation {
     /// Returns by how many positions the chain of the chunk at `chunk_index` is rotated, and a guard
-    /// that the caller drops once the second holder has the chunk.
+    /// that the caller drops once the second holder has the chunk. The head stays unless `may_change`.
     pub(crate) async fn enter_chain(
         &self,
         now: BootTime,
         chunk_index: u32,
+        may_change: bool,
     ) -> (usize, RwLockReadGuard<'_, ()>) {
         let mut schedule = self.schedule.lock().await;
-        if !chunk_index.is_multiple_of(CHUNKS_PER_SEGMENT)
+        if may_change
+            && !chunk_index.is_multiple_of(CHUNKS_PER_SEGMENT)
             && schedule.next_change_at <= now
             && schedule.next_change_index <= chunk_index
         {
@@ -79,7 +82,7 @@ mod tests {
         let head = HeadRotation::default();
         let chunks = [(0, 0), (1, 0), (40, 2), (41, 3), (42, 5), (43, 9), (47, 9)];
         let rotations = chunks.map(|(chunk_index, seconds)| {
-            head.enter_chain(get_time(seconds), chunk_index).now_or_never().unwrap().0
+            head.enter_chain(get_time(seconds), chunk_index, true).now_or_never().unwrap().0
         });
         assert_eq!(rotations, [0, 1, 1, 2, 2, 2, 3]);
     }
@@ -87,10 +90,11 @@ mod tests {
     #[test]
     fn only_the_first_change_overlaps_earlier_chunks() {
         let head = HeadRotation::default();
-        let earlier_chunks = [0, 1]
-            .map(|chunk_index| head.enter_chain(get_time(0), chunk_index).now_or_never().unwrap());
-        let mut change = pin!(head.enter_chain(get_time(3), 20));
-        let mut follower = pin!(head.enter_chain(get_time(3), 21));
+        let earlier_chunks = [0, 1].map(|chunk_index| {
+            head.enter_chain(get_time(0), chunk_index, true).now_or_never().unwrap()
+        });
+        let mut change = pin!(head.enter_chain(get_time(3), 20, true));
+        let mut follower = pin!(head.enter_chain(get_time(3), 21, true));
         assert!((&mut change).now_or_never().is_none());
         assert!((&mut follower).now_or_never().is_none());
         drop(earlier_chunks);

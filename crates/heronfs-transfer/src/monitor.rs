@@ -24,6 +24,9 @@ const BACKLOG_FACTOR: u32 = 3;
 const MIN_RATE_SHARE: f64 = 0.6;
 /// A head is expected to take at most this many times as long as recent heads did.
 const HEAD_FACTOR: u32 = 2;
+/// With this many parallel chains, a head changes only if it is slower than the mean by the factor.
+const MIN_COMPARED_CHAIN_COUNT: usize = 3;
+const HEAD_CHANGE_FACTOR: f64 = 1.4;
 /// A disk is slow once it is later than the others by this many times what they took. A saturated
 /// disk completes its queue in any order, so a fixed lag says nothing.
 const DISK_FACTOR: u32 = 2;
@@ -166,6 +169,11 @@ struct Receipts {
     total_bytes: u64,
 }
 
+/// Returns the moving average that follows `average` after `sample`, which has `weight`.
+fn update_average(average: Option<f64>, sample: f64, weight: f64) -> Option<f64> {
+    Some(average.map_or(sample, |average| average + weight * (sample - average)))
+}
+
 /// What a writer has learned about holders from all its chunks.
 #[derive(Default)]
 pub(crate) struct ChainMonitor {
@@ -182,6 +190,8 @@ pub(crate) struct ChainMonitor {
     receipts: BTreeMap<PeerId, Receipts>,
     /// The decaying maximum of the head duration, and the length of the chunks that it describes.
     typical_head: Option<(Duration, u32)>,
+    /// The average of [`Chain::head_pace`] over all chains.
+    mean_head_pace: Option<f64>,
 }
 
 impl ChainMonitor {
@@ -193,6 +203,26 @@ impl ChainMonitor {
         is_local: impl FnMut(&Contact) -> bool,
     ) {
         self.penalties.claim_holders(now, chain, &mut self.holder_loads, is_local);
+    }
+
+    /// Returns whether other chains show that the head of `chain` needs no change.
+    pub(crate) fn has_normal_head(&self, chain: &Chain) -> bool {
+        let paces = chain.head_pace.lock().zip(self.mean_head_pace);
+        self.holder_loads.count_chains() >= MIN_COMPARED_CHAIN_COUNT
+            && paces.is_none_or(|(pace, mean_pace)| pace <= HEAD_CHANGE_FACTOR * mean_pace)
+    }
+
+    /// Records that the head of `chain` has received a chunk `duration` after its start.
+    pub(crate) fn record_head_pace(
+        &mut self,
+        chain: &Chain,
+        chunk: ChunkStart,
+        duration: Duration,
+    ) {
+        let (pace, mut head_pace) =
+            (duration.as_secs_f64() / chunk.chain_bytes as f64, chain.head_pace.lock());
+        *head_pace = update_average(*head_pace, pace, 1.0 / 4.0);
+        self.mean_head_pace = update_average(self.mean_head_pace, pace, 1.0 / 16.0);
     }
 
     /// Chooses the holders of a chunk that `earlier_holders` already store.

@@ -210,8 +210,9 @@ impl UploaderState {
             (length as usize).min(TRANSMIT_WINDOW_BYTES / MIN_CHUNKS_IN_TRANSMIT_WINDOW);
         let chain_permit = chain.transmit_window.acquire_bytes(share_bytes).await;
         let link_permit = self.transmit_window.acquire_bytes(share_bytes).await;
+        let may_change = !self.monitor.lock().has_normal_head(chain);
         let (rotation, head_guard) =
-            chain.head_rotation.enter_chain(BootTime::now(), chunk_index).await;
+            chain.head_rotation.enter_chain(BootTime::now(), chunk_index, may_change).await;
         outcome.queue_permit = None;
         let rate_sample = self.link_meter.lock().begin_sample(BootTime::now());
         let (mut transmit_permits, mut head_guard) =
@@ -238,7 +239,9 @@ impl UploaderState {
             self.monitor.lock().handle_event(BootTime::now(), &mut attempt, event);
             tracing::trace!(chunk_index, ?event);
             if transmit_permits.take_if(|_| attempt.is_transmitted()).is_some() {
-                self.link_meter.lock().end_sample(BootTime::now(), rate_sample, length);
+                let now = BootTime::now();
+                self.link_meter.lock().end_sample(now, rate_sample, length);
+                self.monitor.lock().record_head_pace(chain, chunk, now - rate_sample.start);
                 self.resize_windows();
             }
             head_guard.take_if(|_| attempt.has_passed_head());

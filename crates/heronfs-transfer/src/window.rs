@@ -100,7 +100,7 @@ pub(crate) struct LinkMeter {
 /// The state of a [`LinkMeter`] at the start of a chunk.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct RateSample {
-    start: BootTime,
+    pub start: BootTime,
     transmitted_bytes: u64,
 }
 

@@ -1,13 +1,18 @@
 //! Local files as the source of a write: opening them, and detecting concurrent changes.
 
+use std::collections::BTreeMap;
 use std::fs::{File, Metadata};
 use std::io::{self, Seek, SeekFrom};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread;
 
+use blake3::hazmat::HasherExt;
 use heronfs_proto::Hash;
+use heronfs_proto::hash_tree::merge_root;
 use heronfs_proto::index::{Attributes, UnixTime};
 use rustix::fs::{Mode, OFlags, fstatfs, openat};
 
@@ -16,6 +21,13 @@ pub const PERMISSION_BITS: u32 = 0o777;
 
 /// An ext4 with 128-byte inodes stores whole seconds, of a clock that lags by up to a timer tick.
 const MAX_TIMESTAMP_TICK_SECONDS: i64 = 1;
+
+/// A file of this length is hashed by several threads, in pieces that are subtrees of its hash.
+const MIN_PARALLEL_HASH_BYTES: u64 = 32 << 20;
+const HASH_PIECE_BYTES: u64 = 1 << 20;
+/// A read of this length stays in the processor's cache until it is hashed.
+const HASH_BUFFER_BYTES: usize = 256 << 10;
+const MAX_HASH_THREADS: usize = 8;
 
 /// A path below an open local directory. No symbolic link in it is ever followed.
 #[derive(Clone, Debug)]
@@ -61,8 +73,46 @@ pub fn read_attributes(metadata: &Metadata) -> Attributes {
 
 /// Returns the BLAKE3 hash of `file` from `offset` to its end.
 pub fn hash_file(mut file: &File, offset: u64) -> io::Result<Hash> {
+    let length = file.metadata()?.len().saturating_sub(offset);
+    if length >= MIN_PARALLEL_HASH_BYTES {
+        return hash_in_parallel(file, offset, length);
+    }
     file.seek(SeekFrom::Start(offset))?;
     Ok(Hash(blake3::Hasher::new().update_reader(file)?.finalize().into()))
+}
+
+/// The threads take consecutive pieces, so a disk still gets nearly sequential reads.
+fn hash_in_parallel(file: &File, offset: u64, length: u64) -> io::Result<Hash> {
+    let next_start = AtomicU64::new(0);
+    let hash_pieces = || {
+        let (mut buffer, mut hashes) = (vec![0; HASH_BUFFER_BYTES], Vec::new());
+        loop {
+            let start = next_start.fetch_add(HASH_PIECE_BYTES, Ordering::Relaxed);
+            let (end, mut hasher) = (length.min(start + HASH_PIECE_BYTES), blake3::Hasher::new());
+            if start >= end {
+                return io::Result::Ok(hashes);
+            }
+            hasher.set_input_offset(start);
+            for position in (start..end).step_by(HASH_BUFFER_BYTES) {
+                let data = &mut buffer[..HASH_BUFFER_BYTES.min((end - position) as usize)];
+                file.read_exact_at(data, offset + position)?;
+                hasher.update(data);
+            }
+            hashes.push((start, Hash(hasher.finalize_non_root())));
+        }
+    };
+    let thread_count = thread::available_parallelism().map_or(1, usize::from).min(MAX_HASH_THREADS);
+    let hashes = thread::scope(|scope| {
+        // A thread that cannot be created leaves its pieces to the others.
+        let spawn_thread = |_| thread::Builder::new().spawn_scoped(scope, hash_pieces).ok();
+        let threads = Vec::from_iter((1..thread_count).filter_map(spawn_thread));
+        let mut hashes = BTreeMap::from_iter(hash_pieces()?);
+        for thread in threads {
+            hashes.extend(thread.join().expect("hashing does not panic")?);
+        }
+        io::Result::Ok(Vec::from_iter(hashes.into_values()))
+    })?;
+    Ok(merge_root(&hashes).expect("the file has several pieces"))
 }
 
 /// The `ctime` reveals a writer that restores the `mtime`, but a new or removed link changes it too.

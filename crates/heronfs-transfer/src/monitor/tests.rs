@@ -193,3 +193,35 @@ fn slow_holder_that_is_needed_for_three_copies_gets_a_long_timeout() {
     assert_eq!(writer.list_bypassed(20, &attempt), []);
     assert_eq!(writer.list_bypassed(23, &attempt), [2]);
 }
+
+#[test]
+fn backlog_is_judged_by_the_rate_of_its_own_chain() {
+    let (mut writer, chunk) = (Writer::new(4), ChunkStart { chain_bytes: 4 << 20, ..CHUNK });
+    let mut attempt = writer.send_chunk(0, &[Stored, Stored]);
+    attempt.chunk = chunk;
+    for start in [2, 4, 6] {
+        drop(writer.send_chunk(start, &[Stored; 4]));
+    }
+    assert_eq!(writer.list_bypassed(8, &attempt), []);
+}
+
+#[test]
+fn head_gets_the_time_that_the_link_needs_for_an_enlarged_window() {
+    let mut writer = Writer::new(6);
+    writer.send_chunk(0, &[Stored; 4]);
+    let attempt = writer.send_chunk(2, &[]);
+    writer.monitor.link_delay = Duration::from_secs(3);
+    assert_eq!(writer.list_bypassed(7, &attempt), []);
+    assert_eq!(writer.list_bypassed(8, &attempt), [0]);
+}
+
+#[test]
+fn among_parallel_chains_only_a_slower_head_changes() {
+    let (mut monitor, chains) = (ChainMonitor::default(), [(); 3].map(|()| Writer::new(4).chain));
+    for (chain, seconds) in chains.iter().zip([2, 2, 4]) {
+        assert!(!monitor.has_normal_head(chain), "too few chains are compared");
+        monitor.claim_holders(get_time(0), chain, |_| false);
+        monitor.record_head_pace(chain, CHUNK, Duration::from_secs(seconds));
+    }
+    assert_eq!(chains.each_ref().map(|chain| monitor.has_normal_head(chain)), [true, true, false]);
+}
