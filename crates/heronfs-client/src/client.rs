@@ -13,13 +13,14 @@ use heronfs_proto::index::{
 };
 use heronfs_proto::{BootTime, ClusterParameters, SegmentId};
 use heronfs_routing::{Group, IndexCall, Lookup, Router, RoutingError};
+use parking_lot::{Mutex, MutexGuard};
 use tokio::runtime::Handle;
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
 use crate::error::expect_reply;
+use crate::leases::Leases;
 use crate::lock::{LockSessions, VolumeFences};
 use crate::progress::Progress;
-use crate::read::RenewalBatches;
 use crate::sequence::{MutateCall, SegmentCopies};
 use crate::shared_lookups::SharedLookups;
 use crate::unsettled_requests::UnsettledRequests;
@@ -44,7 +45,7 @@ struct SharedState {
     router: Router,
     progress: Progress,
     exchange: CachedExchange,
-    renewal_batches: RenewalBatches,
+    leases: Mutex<Leases>,
     shared_lookups: SharedLookups,
     lock_sessions: LockSessions,
     volume_fences: VolumeFences,
@@ -103,7 +104,7 @@ impl Client {
             progress: Progress::default(),
             exchange: crate::read::create_exchange(pool.clone(), &config),
             pool,
-            renewal_batches: RenewalBatches::default(),
+            leases: Mutex::default(),
             shared_lookups: SharedLookups::default(),
             lock_sessions: LockSessions::default(),
             volume_fences: VolumeFences::default(),
@@ -315,8 +316,8 @@ impl Client {
         &self.shared.exchange
     }
 
-    pub(crate) fn renewal_batches(&self) -> &RenewalBatches {
-        &self.shared.renewal_batches
+    pub(crate) fn lock_leases(&self) -> MutexGuard<'_, Leases> {
+        self.shared.leases.lock()
     }
 
     pub(crate) fn lock_sessions(&self) -> &LockSessions {

@@ -59,6 +59,7 @@ mod client;
 mod config;
 mod error;
 mod free_space;
+mod leases;
 mod lock;
 mod namespace;
 mod progress;
@@ -83,12 +84,11 @@ pub use heronfs_proto::index::{
 };
 pub use heronfs_proto::path::{Name, RemotePath};
 pub use heronfs_routing::Group;
+pub use leases::{LEASE_DURATION, Lease};
 pub use lock::{NodeLock, VolumeFence};
 pub use namespace::WriteOptions;
 pub use progress::ProgressSnapshot;
-pub use read::{
-    File, LEASE_DURATION, Lease, OpenOptions, PrivateCache, ReadStream, has_same_content,
-};
+pub use read::{File, OpenOptions, PrivateCache, ReadStream, has_same_content};
 pub use seeds::SeedResolver;
 pub use sequence::Splice;
 pub use write::{

@@ -4,14 +4,15 @@ use std::time::Duration;
 
 use futures::stream::{self, Stream, TryStreamExt};
 use heronfs_proto::index::{
-    Attributes, CommandId, Condition, DIRECTORY_LEASE_DURATION, Destination, Entry, IndexError,
-    ListedEntry, ListedVersion, MAX_PAGE_LENGTH, Mutation, OpenFileCommit, Outcome, Page, Query,
-    RemoveMode, RenameRecord, Reply, RetiredEntry, UnixTime, VersionId,
+    Attributes, CommandId, Condition, Destination, Entry, IndexError, ListedEntry, ListedVersion,
+    MAX_PAGE_LENGTH, Mutation, OpenFileCommit, Outcome, Page, Query, RemoveMode, RenameRecord,
+    Reply, RetiredEntry, UnixTime, VersionId,
 };
 use heronfs_proto::path::{Name, RemotePath, VolumePath};
 use heronfs_proto::{BootTime, FeatureLevel};
 
 use crate::error::expect_reply;
+use crate::leases::wait_for_directory_leases;
 use crate::sequence::list_file_chunks;
 use crate::{Client, Error, Result};
 
@@ -306,11 +307,6 @@ impl Client {
     async fn mutate_entry(&self, path: &RemotePath, mutation: Mutation) -> Result<Entry> {
         expect_reply!(self.mutate(&path.volume, mutation).await?, Outcome::Entry(entry) => entry)
     }
-}
-
-/// Waits until no mount resolves a name from before the caller's change, with 5% for clock rates.
-async fn wait_for_directory_leases() {
-    tokio::time::sleep(DIRECTORY_LEASE_DURATION.mul_f64(1.05)).await;
 }
 
 fn require_same_volume(source: &RemotePath, destination: &RemotePath) -> Result<VolumePath> {

@@ -13,11 +13,11 @@ use heronfs_proto::path::RemotePath;
 use heronfs_proto::{BLOCK_BYTES, BlobId, BootTime, CHUNKS_PER_SEGMENT, Capability, Hash};
 use parking_lot::Mutex;
 
+use super::ReadStream;
 use super::node::VersionHold;
 use super::read_ahead::ReadAhead;
-use super::{LEASE_DURATION, Lease, ReadStream};
 use crate::error::expect_reply;
-use crate::{Client, Error, Result};
+use crate::{Client, Error, LEASE_DURATION, Lease, Result};
 
 /// Hashes beyond those of the open are fetched in pages of this length, which have 8 KiB.
 const HASH_PAGE_LENGTH: u32 = 4 * CHUNKS_PER_SEGMENT;
@@ -255,15 +255,16 @@ impl PinnedVersion {
                 && state.lease.expiry() - requested_at >= MIN_BATCHED_LEASE_REMAINDER
         };
         let result = match may_batch {
-            true => self.client.query_status_in_batch(&self.path.volume, self.entry.version).await,
-            false => self.renew_capability(requested_at).await,
+            true => self.client.lease_version(&self.path.volume, self.entry.version).await,
+            false => {
+                self.renew_capability(requested_at).await.map(|it| Lease::new(requested_at, it))
+            }
         };
         let is_denial = |error: &&Error| error.kind() == crate::ErrorKind::PermissionDenied;
         let mut state = self.state.lock();
         state.denial = result.as_ref().err().filter(is_denial).cloned();
-        let status = result?;
-        state.lease = Lease::new(requested_at, status);
-        if status == VersionStatus::Current {
+        state.lease = result?;
+        if state.lease.is_current() {
             state.current_until = state.lease.expiry();
         }
         Ok(())

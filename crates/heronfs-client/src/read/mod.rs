@@ -4,10 +4,8 @@ mod access_pattern;
 mod cache;
 mod extent_producer;
 mod file;
-mod lease;
 mod node;
 mod read_ahead;
-mod renewal_batch;
 mod stream;
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -24,9 +22,7 @@ use heronfs_proto::{BootTime, FeatureLevel};
 
 pub use self::cache::PrivateCache;
 pub use self::file::File;
-pub use self::lease::{LEASE_DURATION, Lease};
 use self::read_ahead::Prefetch;
-pub(crate) use self::renewal_batch::RenewalBatches;
 pub use self::stream::{ReadStream, has_same_content};
 use crate::error::expect_reply;
 use crate::{Client, ClientConfig, Result, Sharing};
@@ -104,7 +100,11 @@ impl Client {
                 self.network().raise_feature_level(FeatureLevel::LEVEL_3);
                 Ok((entry, None))
             }
-            reply => expect_reply!(reply, Reply::Entry(entry) => (entry, None)),
+            reply => {
+                let entry = expect_reply!(reply, Reply::Entry(entry) => entry)?;
+                self.lease_directory(path, &entry, requested_at);
+                Ok((entry, None))
+            }
         }
     }
 

@@ -29,6 +29,11 @@ impl Lease {
         (now - self.requested_at < LEASE_DURATION).then_some(self.status)
     }
 
+    /// Returns whether the version was current at the start of the lease.
+    pub fn is_current(&self) -> bool {
+        self.status == VersionStatus::Current
+    }
+
     /// Returns when the lease ends.
     pub fn expiry(&self) -> BootTime {
         self.requested_at + LEASE_DURATION

@@ -1,0 +1,112 @@
+//! The one table of what a client reuses of the index's answers, and for how long.
+//!
+//! | answer | lease | why it is safe |
+//! |---|---|---|
+//! | The status of a version | [`LEASE_DURATION`] | A read may lag by 10 s. |
+//! | The directory at a path | [`DIRECTORY_LEASE_DURATION`] | Its rename or removal is acknowledged only after that time. |
+//! | The path of a node | 1 s | It only moves the kernel's entry of a directory. |
+//! | A volume's usage and access, the free space | [`VOLUME_LEASE_DURATION`] | The index checks each commit. |
+
+mod batches;
+mod table;
+mod version_lease;
+
+use std::time::Duration;
+
+use heronfs_proto::BootTime;
+use heronfs_proto::index::{DIRECTORY_LEASE_DURATION, Entry, NodeId, VersionId, VolumeInfo};
+use heronfs_proto::path::{Name, RemotePath, VolumePath};
+
+use self::batches::Batches;
+use self::table::LeaseTable;
+pub use self::version_lease::{LEASE_DURATION, Lease};
+use crate::{Client, Result};
+
+/// How long the usage of a volume, the access to it and the free space are reused.
+const VOLUME_LEASE_DURATION: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(crate) struct Leases {
+    table: LeaseTable,
+    version_batches: Batches<VersionId>,
+    node_batches: Batches<NodeId>,
+}
+
+/// Waits until no client resolves a name from before the caller's change, with 5% for clock rates.
+pub(crate) async fn wait_for_directory_leases() {
+    tokio::time::sleep(DIRECTORY_LEASE_DURATION.mul_f64(1.05)).await;
+}
+
+impl Client {
+    /// Returns a lease on `version` that has begun at most 1 s before this call. Concurrent calls share
+    /// one query, for which they wait up to 250 ms.
+    pub async fn lease_version(&self, volume: &Name, version: VersionId) -> Result<Lease> {
+        let (requested_at, status) = self.renew_in_batch(volume, version).await?;
+        Ok(Lease::new(requested_at, status))
+    }
+
+    /// Like [`Self::lease_version`], for the path of `node_id`. That of a removed node is `None`.
+    pub async fn lease_node_path(
+        &self,
+        volume: &Name,
+        node_id: NodeId,
+    ) -> Result<Option<VolumePath>> {
+        Ok(self.renew_in_batch(volume, node_id).await?.1)
+    }
+
+    /// Follows a linearizable read from `requested_at` that has found `entry` at `path`. The deletion of
+    /// a volume waits for no lease.
+    pub(crate) fn lease_directory(&self, path: &RemotePath, entry: &Entry, requested_at: BootTime) {
+        if entry.is_directory() && path.path.file_name().is_some() {
+            let directories = &mut self.lock_leases().table.directories;
+            directories.prune_answers(requested_at);
+            directories.insert_answer(path.clone(), requested_at, entry.node_id());
+        }
+    }
+
+    /// Returns the node of the directory at `path`, if [`Self::stat_or_open`] has found it so recently
+    /// that no rename or removal of it can have been acknowledged since.
+    pub fn find_leased_directory(&self, path: &RemotePath) -> Option<NodeId> {
+        let directories = &self.lock_leases().table.directories;
+        Some(directories.find_answer(path, BootTime::now(), DIRECTORY_LEASE_DURATION)?.1)
+    }
+
+    /// Like [`Self::get_volume_info`], but returns an answer of the last 2 s if that `is_reusable`.
+    pub async fn lease_volume_info(
+        &self,
+        volume: &Name,
+        is_reusable: impl FnOnce(&VolumeInfo) -> bool,
+    ) -> Result<VolumeInfo> {
+        let now = BootTime::now();
+        let answer =
+            self.lock_leases().table.volumes.find_answer(volume, now, VOLUME_LEASE_DURATION);
+        if let Some((_, info)) = answer.filter(|(_, info)| is_reusable(info)) {
+            return Ok(info);
+        }
+        let info = self.get_volume_info(volume).await?;
+        self.lock_leases().table.volumes.insert_answer(volume.clone(), now, info.clone());
+        Ok(info)
+    }
+
+    /// Returns the last result of [`Self::lease_volume_info`], whatever its age.
+    pub fn find_last_volume_info(&self, volume: &Name) -> Option<VolumeInfo> {
+        Some(
+            self.lock_leases().table.volumes.find_answer(volume, BootTime::now(), Duration::MAX)?.1,
+        )
+    }
+
+    /// Like [`Self::estimate_free_bytes`], but reuses an estimate for 2 s. If no peer answers, the previous
+    /// one, or 0, counts as new.
+    pub async fn lease_free_bytes(&self) -> u64 {
+        let find_estimate = |max_age| {
+            Some(self.lock_leases().table.free_bytes.find_answer(&(), BootTime::now(), max_age)?.1)
+        };
+        if let Some(free_bytes) = find_estimate(VOLUME_LEASE_DURATION) {
+            return free_bytes;
+        }
+        let estimate = self.estimate_free_bytes().await.ok();
+        let free_bytes = estimate.or_else(|| find_estimate(Duration::MAX)).unwrap_or(0);
+        self.lock_leases().table.free_bytes.insert_answer((), BootTime::now(), free_bytes);
+        free_bytes
+    }
+}
