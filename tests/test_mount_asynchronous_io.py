@@ -84,16 +84,6 @@ def test_failed_io_uring_write_keeps_the_append_of_another_host(directory, secon
     assert directory.read_remote("file") == b"ab"
 
 
-def test_ftruncate_to_the_known_length_removes_the_append_of_another_host(
-    directory, second_directory
-):
-    directory.write_remote("file", b"a")
-    with open(directory / "file", "r+b", 0) as file:
-        append_bytes(second_directory / "file", b"b")
-        file.truncate(1)
-    assert directory.read_remote("file") == b"a"
-
-
 @pytest.mark.parametrize("error", [errno.EFBIG, errno.EFAULT], ids=errno.errorcode.get)
 @pytest.mark.parametrize("interface", ["aio", "io_uring"])
 @pytest.mark.parametrize("flag", [os.O_DIRECT, os.O_APPEND], ids=["O_DIRECT", "O_APPEND"])

@@ -247,10 +247,14 @@ def test_creation_in_a_removed_directory_fails_at_the_open(directory, second_dir
     assert (result.returncode, b"cannot create output" in result.stderr) == (2, True)
 
 
-def test_ftruncate_to_the_known_length_removes_another_mounts_append(directory, second_directory):
+def test_ftruncate_removes_another_mounts_append_only_after_an_error(directory, second_directory):
     directory.write_remote("file", b"kept")
     descriptor = os.open(directory / "file", os.O_WRONLY)
     append_bytes(second_directory / "file", b" and removed")
+    with expect_errno(errno.ESTALE):
+        os.ftruncate(descriptor, 4)
+    os.fsync(descriptor)
+    assert directory.read_remote("file") == b"kept and removed"
     os.ftruncate(descriptor, 4)
     os.close(descriptor)
     assert directory.read_remote("file") == b"kept"

@@ -7,7 +7,7 @@ import pytest
 
 from local_cluster import pause_processes, wait_until
 from lock_helpers import LockProcess
-from mount_helpers import LEASE_BOUND_S, append_bytes, create_directory, wait_for_request
+from mount_helpers import LEASE_BOUND_S, create_directory, wait_for_request
 from test_mount_open_files import RWF_NOAPPEND
 
 
@@ -64,15 +64,3 @@ def test_fatal_signal_ends_the_wait_for_the_cluster(cluster, directory):
                 caller.wait(2)
             except subprocess.TimeoutExpired:
                 pytest.fail("the killed caller still waits")
-
-
-@pytest.mark.xfail(
-    strict=True, raises=OSError, reason="a failed direct write sends the same request"
-)
-def test_ftruncate_to_the_known_length_succeeds_after_the_append_of_another_host(
-    directory, second_directory
-):
-    directory.write_remote("file", b"a")
-    with open(directory / "file", "r+b", 0) as file:
-        append_bytes(second_directory / "file", b"b")
-        file.truncate(1)

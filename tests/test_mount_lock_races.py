@@ -77,7 +77,6 @@ def test_sqlite_connections_in_wal_mode_exclude_each_other(directory, second_dir
                 second.execute("begin immediate")
 
 
-@TWO_INODES
 @pytest.mark.parametrize("is_shortened", [False, True])
 def test_idle_sqlite_connections_in_wal_mode_continue_beside_a_new_one(
     directory, second_directory, is_shortened
@@ -107,7 +106,9 @@ def test_sqlite_connection_in_wal_mode_waits_for_those_of_another_inode(
             "pragma journal_mode = wal; create table sample (value);"
             "create table padding as select zeroblob(50000)"
         )
-    with connect_database(directory) as first:
+    with LockProcess() as other, connect_database(directory) as first:
+        # A descriptor that takes no locks keeps the inode of the first connection on its version.
+        other.open_file(directory / "db", os.O_WRONLY)
         with connect_database(second_directory) as remote:
             remote.executescript("pragma busy_timeout = 9000; drop table padding; vacuum")
         with LockProcess() as second:

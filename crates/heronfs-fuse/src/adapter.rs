@@ -16,7 +16,7 @@ use rustix::fs::OFlags;
 
 use crate::credentials::Credentials;
 use crate::dispatcher::Dispatcher;
-use crate::draft::{Caller, WriteOrigin};
+use crate::inode_state::{Caller, WriteOrigin};
 use crate::inode_table::{Location, ROOT_INODE};
 use crate::interruption::ChangeTarget;
 use crate::lock_requests::LockArguments;

@@ -17,7 +17,7 @@ use crate::busy_poll::BusyPoller;
 use crate::errno::Result;
 use crate::interruption::{ChangeTarget, Interruption};
 use crate::operations::FileSystem;
-use crate::processes::has_pending_signal;
+use crate::processes::ProcessTable;
 use crate::replies::Reply;
 
 /// The kernel makes `SIGKILL` pending for any signal that ends the process without a core dump. A
@@ -64,13 +64,13 @@ impl From<&'static [Signal]> for InterruptPolicy {
 
 impl InterruptPolicy {
     /// Returns when `thread_id`, whose first signal `interrupt` reports, is to receive `EINTR`.
-    async fn wait_for_signal(self, thread_id: u32, interrupt: &Notify) {
+    async fn wait_for_signal(self, processes: ProcessTable, thread_id: u32, interrupt: &Notify) {
         let started_at = tokio::time::Instant::now();
         interrupt.notified().await;
         match self.signals {
             Some(signals) => loop {
                 tokio::time::sleep(SIGNAL_POLL_INTERVAL).await;
-                if has_pending_signal(thread_id, signals) {
+                if processes.has_pending_signal(thread_id, signals) {
                     break;
                 }
             },
@@ -194,7 +194,7 @@ impl Dispatcher {
             tokio::select! {
                 biased;
                 result = &mut operation => reply.send_result(result),
-                () = policy.wait_for_signal(thread_id, &interrupt) => {
+                () = policy.wait_for_signal(file_system.processes, thread_id, &interrupt) => {
                     let _change_guard = precedes_releases
                         .then(|| file_system.interrupted_changes.register_operation(BootTime::now()));
                     let _close_guard = precedes_changes.then(|| file_system.register_interrupted_close());

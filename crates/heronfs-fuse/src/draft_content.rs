@@ -23,7 +23,7 @@ use rangemap::RangeSet;
 use tokio::sync::OnceCell;
 use tokio::task::block_in_place;
 
-use crate::operations::build_placeholder;
+use crate::inode_state::{build_placeholder, can_replace};
 use crate::queue::description::{ContentLayout, DraftDescription};
 use crate::spool::Spool;
 use crate::spool_directory::{DraftRecord, SpoolDirectory};
@@ -39,17 +39,6 @@ const RECOVERY_READ_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// An upload is repeated only if the index answers within this time.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// Returns whether a replacement of `known` by `O_TRUNC` may also replace the later version `current`.
-/// That of another whole file loses to the last commit, but an append or an edit must not be erased.
-pub(crate) fn can_replace(known: &Entry, current: &Entry) -> bool {
-    let is_appended = known.size > 0 && current.extends(known);
-    let is_whole_file = !current.is_edit && (current.blake3.is_some() || current.etag.is_some());
-    match is_appended {
-        true => current.size == known.size,
-        false => is_whole_file || current.size == 0 || !current.is_file(),
-    }
-}
 
 /// Opens `version`, which may be current or retained.
 pub(crate) async fn open_version(
@@ -159,7 +148,7 @@ impl DraftContent {
     /// Returns the content that has `description`. Its upload needs [`Self::load_base_entry`].
     pub(crate) fn from_spool(client: Client, spool: Spool, description: &DraftDescription) -> Self {
         let ContentLayout { base_version: version, base_length: size, .. } = description.layout;
-        let entry = Entry { version, size, ..build_placeholder(0) };
+        let entry = Entry { version, size, ..build_placeholder(0, description.described_at) };
         Self::from_parts(client, description.target.volume.clone(), spool, entry)
     }
 

@@ -9,10 +9,12 @@ use std::time::Duration;
 
 use fuser::Errno;
 use heronfs_client::{Entry, Name, NodeId, VersionId};
+use heronfs_proto::index::UnixTime;
 use heronfs_proto::{BootTime, RingKey};
 
 use crate::errno::Result;
-use crate::inode::{Creation, Inode, InodeState};
+use crate::inode::{Inode, OutputSink};
+use crate::inode_state::{Creation, InodeState, build_placeholder};
 
 /// The inode of the mount point, which is not in the table.
 pub(crate) const ROOT_INODE: u64 = 1;
@@ -38,8 +40,6 @@ pub(crate) struct InodeRecord {
     pub inode: Arc<Inode>,
     /// Where the kernel last saw it. No operation is directed by it.
     pub location: Location,
-    /// Until this time, a lookup of `location` needs no query.
-    lease_expiry: BootTime,
     lookup_count: u64,
     looked_up_at: BootTime,
     /// Before a lookup last found it under a new name, it had the old one at this time.
@@ -54,8 +54,8 @@ struct NodeRecord {
 }
 
 /// The kernel bounds the number of inodes: it forgets unused ones under memory pressure.
-#[derive(Default)]
 pub(crate) struct InodeTable {
+    output_sink: OutputSink,
     records: HashMap<u64, InodeRecord>,
     /// A record outlasts its inode if the number cannot be derived from the entry.
     nodes: HashMap<(Name, NodeId), NodeRecord>,
@@ -77,6 +77,10 @@ pub(crate) fn derive_inode_number(volume: &Name, append_base: VersionId) -> u64 
 }
 
 impl InodeTable {
+    pub(crate) fn new(output_sink: OutputSink) -> Self {
+        let (records, nodes, displaced, names, new_files, written, read) = Default::default();
+        Self { output_sink, records, nodes, displaced, names, new_files, written, read }
+    }
     pub(crate) fn get_inode(&self, number: u64) -> Result<Arc<Inode>> {
         Ok(self.records.get(&(number & !ALIAS_MARKER)).ok_or(Errno::ESTALE)?.inode.clone())
     }
@@ -111,9 +115,10 @@ impl InodeTable {
         inodes.filter(|inode| is_selected(&inode.lock_state())).cloned().collect()
     }
 
-    /// Follows an `open` of `inode` for writing.
-    pub(crate) fn record_writer(&mut self, inode: &Arc<Inode>) {
-        self.written.insert(inode.number, inode.clone());
+    /// Follows an `open` of `inode`.
+    pub(crate) fn record_open(&mut self, inode: &Arc<Inode>, is_readable: bool, is_writer: bool) {
+        self.read.extend(is_readable.then(|| (inode.number, inode.clone())));
+        self.written.extend(is_writer.then(|| (inode.number, inode.clone())));
     }
 
     /// Returns the inodes that were opened for writing, and still have a writer, a draft, or a mapping
@@ -121,16 +126,11 @@ impl InodeTable {
     pub(crate) fn list_changing_inodes(&mut self) -> Vec<Arc<Inode>> {
         self.written.retain(|_, inode| {
             let state = inode.lock_state();
-            state.draft.is_some()
+            state.draft().is_some()
                 || state.has_writers()
-                || (state.kernel_cache.rename_error.is_some() && state.has_failed_mapping())
+                || (state.kernel_cache().rename_error.is_some() && state.has_failed_mapping())
         });
         self.written.values().cloned().collect()
-    }
-
-    /// Follows an `open` of `inode` for reading.
-    pub(crate) fn record_reader(&mut self, inode: &Arc<Inode>) {
-        self.read.insert(inode.number, inode.clone());
     }
 
     /// Returns the inodes that have a readable handle.
@@ -175,15 +175,19 @@ impl InodeTable {
     ) -> Arc<Inode> {
         let inode_number = self.find_unused_number(self.predict_number(volume, &entry));
         self.set_node_record(volume, &entry, inode_number);
-        Inode::new(inode_number, volume.clone(), entry, validated_at)
+        let state = InodeState::new(BootTime::now(), entry, validated_at, None);
+        Inode::new(inode_number, volume.clone(), state, self.output_sink.clone())
     }
 
     /// Creates an inode for a file that has no node yet.
-    pub(crate) fn insert_new_file(&mut self, creation: Creation, placeholder: Entry) -> Arc<Inode> {
+    pub(crate) fn insert_new_file(&mut self, creation: Creation, mode: u32) -> Arc<Inode> {
         let number = self.find_unused_number(rand::random::<u64>() >> 4 | INODE_MARKER);
-        let inode = Inode::new(number, creation.path.volume.clone(), placeholder, BootTime::now());
-        self.new_files.insert(creation.location.clone(), inode.clone());
-        inode.lock_state().creation = Some(creation);
+        let (volume, location, now) =
+            (creation.path.volume.clone(), creation.location.clone(), BootTime::now());
+        let state =
+            InodeState::new(now, build_placeholder(mode, UnixTime::now()), now, Some(creation));
+        let inode = Inode::new(number, volume, state, self.output_sink.clone());
+        self.new_files.insert(location, inode.clone());
         inode
     }
 
@@ -215,8 +219,8 @@ impl InodeTable {
     /// Makes `inode`, which has the current version, the result of lookups of its node.
     pub(crate) fn prefer_inode(&mut self, inode: &Inode) {
         let state = inode.lock_state();
-        if state.can_be_looked_up() && !state.has_outdated_page_reader() {
-            self.set_node_record(&inode.volume, &state.entry, inode.number);
+        if state.can_be_preferred() {
+            self.set_node_record(&inode.volume, state.entry(), inode.number);
         }
     }
 
@@ -242,14 +246,13 @@ impl InodeTable {
         let numbers = BTreeSet::from_iter(numbers).into_iter();
         let mut inodes = Vec::from_iter(numbers.filter_map(|number| self.get_inode(number).ok()));
         inodes.retain(|inode| inode.volume == *volume && inode.lock_state().is_open());
-        inodes
-            .sort_by_cached_key(|inode| inode.lock_state().draft.as_ref().map(|it| it.changed_at));
+        inodes.sort_by_cached_key(|inode| inode.lock_state().draft().map(|it| it.changed_at));
         inodes
     }
 
     /// Returns `inode` and the other inodes of its node that are open.
     pub(crate) fn list_inodes_of_node(&self, inode: &Arc<Inode>) -> Vec<Arc<Inode>> {
-        let node_id = inode.lock_state().entry.node_id();
+        let node_id = inode.lock_state().entry().node_id();
         let mut inodes = self.list_open_inodes(&inode.volume, node_id);
         if !inodes.iter().any(|other| Arc::ptr_eq(other, inode)) {
             inodes.push(inode.clone());
@@ -280,7 +283,7 @@ impl InodeTable {
         let record = self.records.entry(number).or_insert_with(|| InodeRecord {
             inode,
             location: location.clone(),
-            lease_expiry: BootTime::ZERO,
+
             lookup_count: 0,
             looked_up_at: BootTime::ZERO,
             renamed_after: None,
@@ -315,27 +318,8 @@ impl InodeTable {
         if self.names.get(location) != Some(&number) {
             self.remove_name(number);
             self.names.insert(location.clone(), number);
-            self.records.entry(number).and_modify(|record| {
-                (record.location, record.lease_expiry) = (location.clone(), BootTime::ZERO);
-            });
+            self.records.entry(number).and_modify(|record| record.location = location.clone());
         }
-    }
-
-    /// Sets the end of the lease on the name of the directory `number`, if that is `location`.
-    pub(crate) fn set_lease_expiry(&mut self, number: u64, location: &Location, expiry: BootTime) {
-        if let Some(record) = self.records.get_mut(&number).filter(|it| it.location == *location) {
-            record.lease_expiry = expiry;
-        }
-    }
-
-    /// Returns the directory at `location` if the lease on that name lasts beyond `now`.
-    pub(crate) fn find_leased_directory(
-        &self,
-        now: BootTime,
-        location: &Location,
-    ) -> Option<Arc<Inode>> {
-        let record = self.records.get(self.names.get(location)?)?;
-        (now < record.lease_expiry).then(|| record.inode.clone())
     }
 
     pub(crate) fn remove_name(&mut self, number: u64) {
@@ -358,12 +342,14 @@ impl InodeTable {
         self.records.remove(&number);
         self.written.remove(&number);
         let state = inode.lock_state();
-        self.displaced.remove(&(state.entry.node_id(), number));
+        self.displaced.remove(&(state.entry().node_id(), number));
         let derived_number =
-            derive_inode_number(&inode.volume, state.entry.node_state().append_base);
-        if state.is_unlinked || number == derived_number || self.nodes.len() > MAX_REMEMBERED_NODES
+            derive_inode_number(&inode.volume, state.entry().node_state().append_base);
+        if state.is_unlinked()
+            || number == derived_number
+            || self.nodes.len() > MAX_REMEMBERED_NODES
         {
-            self.detach_node(&inode, state.entry.node_id());
+            self.detach_node(&inode, state.entry().node_id());
         }
     }
 
@@ -377,10 +363,9 @@ impl InodeTable {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::operations::build_placeholder;
 
     fn build_entry(version: u64) -> Entry {
-        Entry { version: VersionId(version), ..build_placeholder(0o644) }
+        Entry { version: VersionId(version), ..build_placeholder(0o644, UnixTime(0)) }
     }
 
     fn build_location(name: &str) -> Location {
@@ -389,7 +374,7 @@ mod tests {
 
     #[test]
     fn inode_with_a_derived_number_leaves_no_record() {
-        let (mut table, volume) = (InodeTable::default(), "v".parse().unwrap());
+        let (mut table, volume) = (InodeTable::new(Arc::new(|_, _| {})), "v".parse().unwrap());
         let inode = table.insert_entry(&volume, build_entry(2), BootTime::ZERO);
         table.count_lookup(inode.clone(), &build_location("a"));
         table.count_lookup(inode.clone(), &build_location("b"));
@@ -403,12 +388,12 @@ mod tests {
 
     #[test]
     fn new_file_keeps_its_number_after_the_kernel_forgets_it() {
-        let (mut table, location) = (InodeTable::default(), build_location("a"));
+        let (mut table, location) = (InodeTable::new(Arc::new(|_, _| {})), build_location("a"));
         let path = "/v/a".parse().unwrap();
         let creation = Creation { location: location.clone(), path, reservation: None };
-        let inode = table.insert_new_file(creation, build_placeholder(0o644));
+        let inode = table.insert_new_file(creation, 0o644);
         table.count_lookup(inode.clone(), &location);
-        inode.lock_state().set_entry(build_entry(2), BootTime::ZERO);
+        inode.lock_state().finish_creation(build_entry(2), BootTime::ZERO, true);
         table.assign_node(&inode, &build_entry(2));
         table.forget_lookups(inode.number, 1);
         let successor = table.insert_entry(&inode.volume, build_entry(2), BootTime::ZERO);

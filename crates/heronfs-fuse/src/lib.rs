@@ -5,24 +5,19 @@
 //! docs/architecture/mount.md describes the model.
 
 mod adapter;
-mod appends;
 mod busy_poll;
 mod credentials;
 mod dispatcher;
-mod draft;
 mod draft_content;
 mod errno;
 mod inode;
+mod inode_state;
 mod inode_table;
 mod interruption;
-mod kernel_cache;
-mod local_time;
 mod lock_requests;
 mod lock_table;
 mod mount_point;
-mod open_inodes;
 mod operations;
-mod page_readers;
 mod private_directory;
 mod processes;
 mod queue;
@@ -35,8 +30,6 @@ mod spool;
 mod spool_directory;
 mod sync_errors;
 mod thread_lookups;
-mod thread_progress;
-mod truncation;
 mod unmount_watch;
 mod watchdog;
 

@@ -1,7 +1,7 @@
 //! The results of operations, their replies, and how long the kernel may keep them.
 
 use std::io::IoSlice;
-use std::ops::Range;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,11 +13,10 @@ use fuser::{
 };
 use heronfs_client::LockMode;
 use heronfs_proto::path::MAX_NAME_BYTES;
-use rustix::fs::OFlags;
 
-use crate::draft::WriteOrigin;
 use crate::errno::Result;
 use crate::inode::Inode;
+use crate::inode_state::Write;
 use crate::lock_table::Lock;
 use crate::operations::{Descriptor, FileSystem};
 
@@ -52,9 +51,7 @@ pub(crate) struct OpenedDirectory(pub OpenedFile);
 
 pub(crate) struct Written {
     pub inode: Arc<Inode>,
-    /// The range in the request.
-    pub range: Range<u64>,
-    pub origin: WriteOrigin,
+    pub write: Write,
 }
 
 #[derive(Clone)]
@@ -165,20 +162,14 @@ impl Reply<Vec<DirectoryItem>> for ReplyDirectory {
 
 impl Reply<Written> for ReplyWrite {
     fn send_result(self, result: Result<Written>) {
-        let Written { inode, range, origin } = unwrap_or_reply!(self, result);
-        if let WriteOrigin::Call { flags, .. } = origin {
-            let mut state = inode.lock_state();
-            if flags.contains(OFlags::APPEND) || range.end == state.get_length() {
-                state.record_ordered_length(range.end);
-            }
-            state.record_kernel_length(range.end);
-        }
-        self.written((range.end - range.start) as u32);
+        let Written { inode, write } = unwrap_or_reply!(self, result);
+        inode.lock_state().record_write_reply(&write);
+        self.written((write.range.end - write.range.start) as u32);
     }
 
     fn discard_output(file_system: Arc<FileSystem>, written: Written) {
         tokio::spawn(async move {
-            file_system.report_interrupted_write(&written.inode, written.range).await
+            file_system.report_interrupted_write(&written.inode, written.write.range).await
         });
     }
 }

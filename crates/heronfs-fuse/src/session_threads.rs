@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use crate::processes::is_runnable;
+use crate::processes::OwnThread;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 const BARRIER_TIMEOUT: Duration = Duration::from_secs(5);
@@ -23,7 +23,7 @@ thread_local! {
 }
 
 struct SessionThread {
-    thread_id: u32,
+    thread: OwnThread,
     /// Incremented before and after the first step of each request, and so odd during one.
     step_counter: AtomicU64,
 }
@@ -42,16 +42,13 @@ impl Default for SessionThreads {
     }
 }
 
-fn get_thread_id() -> u32 {
-    rustix::thread::gettid().as_raw_pid().cast_unsigned()
-}
-
 impl SessionThreads {
     /// Runs `step`, the part of a request before its first wait, on the calling session thread.
     pub(crate) fn run_first_step<T>(&self, step: impl FnOnce() -> T) -> T {
         CURRENT_THREAD.with(|current| {
             let thread = current.get_or_init(|| {
-                let thread = SessionThread { thread_id: get_thread_id(), step_counter: 0.into() };
+                let thread =
+                    SessionThread { thread: OwnThread::from_current(), step_counter: 0.into() };
                 let thread = Arc::new(thread);
                 self.threads.lock().push(thread.clone());
                 thread
@@ -81,11 +78,14 @@ impl SessionThreads {
     pub(crate) async fn wait_for_earlier_requests(&self) {
         let (mut threads, deadline) =
             (self.threads.lock().clone(), Instant::now() + BARRIER_TIMEOUT);
-        threads.retain(|thread| thread.thread_id != get_thread_id());
+        CURRENT_THREAD
+            .with(|own| threads.retain(|it| own.get().is_none_or(|own| !Arc::ptr_eq(it, own))));
         for thread in threads {
             let load_counter = || thread.step_counter.load(Ordering::Acquire);
             let initial = load_counter();
-            let is_idle = || !is_runnable(thread.thread_id) && load_counter().is_multiple_of(2);
+            // It is running, or waits only for a core or a page.
+            let is_runnable = || matches!(thread.thread.read_state(), Some('R' | 'D'));
+            let is_idle = || !is_runnable() && load_counter().is_multiple_of(2);
             while load_counter() <= initial | 1 && !is_idle() && Instant::now() < deadline {
                 tokio::time::sleep(POLL_INTERVAL).await;
             }

@@ -12,8 +12,8 @@ use std::time::Duration;
 use futures::future::{Either, select};
 
 use super::{FileSystem, RequestedName};
-use crate::appends::AppendCaller;
-use crate::inode::{Inode, InodeState, LockedInode};
+use crate::inode::{Inode, LockedInode};
+use crate::inode_state::AppendCaller;
 use crate::inode_table::Location;
 
 /// A call can wait for several requests that each take the client's timeout. After this many
@@ -25,13 +25,6 @@ const MAX_ATTEMPT_COUNT: usize = 3;
 const MIN_FREE_DISK_BYTES: u64 = 2 << 20;
 /// The kernel hands its lock to a waiter after 4 ms. Until then an appender can take it again.
 const LOCK_HANDOFF_DELAY: Duration = Duration::from_millis(5);
-
-impl InodeState {
-    /// Returns whether the draft may end with only a part of an append.
-    pub(crate) fn has_unfinished_append(&self) -> bool {
-        self.append_call.is_unfinished() && self.draft.is_some() && !self.is_unlinked
-    }
-}
 
 impl FileSystem {
     /// Locks the content of `inode` at a time when its draft can be committed.
@@ -56,7 +49,7 @@ impl FileSystem {
             // The holder of the kernel's lock can be waiting for this operation, so each end counts.
             let lock_after_any_end = Box::pin(async {
                 loop {
-                    let end_signal = inode.lock_state().append_call.get_end_signal();
+                    let end_signal = inode.lock_state().get_append_end_signal();
                     if let Some(end_signal) = end_signal {
                         end_signal.cancelled().await;
                     }
@@ -73,7 +66,7 @@ impl FileSystem {
             }
         }
         let locked = inode.lock_content().await;
-        locked.lock_state().append_call.allow_split();
+        locked.lock_state().allow_split_append();
         locked
     }
 
@@ -89,7 +82,7 @@ impl FileSystem {
         has_ended: impl FnOnce(AppendCaller) -> bool,
     ) {
         if let Ok(inode) = self.get_inode(inode_number) {
-            inode.lock_state().append_call.finish_if(has_ended);
+            inode.lock_state().finish_append_call_if(has_ended);
         }
     }
 
@@ -97,7 +90,7 @@ impl FileSystem {
     pub(crate) fn finish_append_call_at(&self, name: &RequestedName) {
         let location = Location { parent: name.parent, name: name.name.to_string_lossy().into() };
         let inode = self.lock_inodes().find_by_name(&location);
-        inode.inspect(|inode| inode.lock_state().append_call.finish());
+        inode.inspect(|inode| inode.lock_state().finish_append_call_if(|_| true));
     }
 
     /// Returns whether the spool exceeds its limit, or its disk is nearly full.
@@ -107,11 +100,11 @@ impl FileSystem {
 
     /// Starts a commit that frees the spool of `inode` once the present call has ended.
     pub(super) async fn commit_after_append_call(self: &Arc<Self>, inode: &Arc<Inode>) {
-        if !std::mem::replace(&mut inode.lock_state().append_call.is_commit_scheduled, true) {
+        if !inode.lock_state().set_commit_scheduled(true) {
             let (file_system, inode) = (self.clone(), inode.clone());
             tokio::spawn(async move {
                 let mut locked = file_system.lock_content_for_commit(&inode).await;
-                locked.lock_state().append_call.is_commit_scheduled = false;
+                locked.lock_state().set_commit_scheduled(false);
                 // The writers report a failure.
                 let _ = file_system.commit_draft_implicitly(&mut locked).await;
             });

@@ -8,12 +8,12 @@ use heronfs_client::{Attributes, Condition, Entry, EntryKind, ErrorKind};
 use heronfs_proto::BootTime;
 use heronfs_proto::index::UnixTime;
 
-use super::FileSystem;
+use super::{Descriptor, FileSystem};
 use crate::credentials::Credentials;
 use crate::errno::{Result, translate_error, translate_node_error};
 use crate::inode::Inode;
+use crate::inode_state::{Handle, Link};
 use crate::inode_table::{ALIAS_MARKER, ROOT_INODE};
-use crate::open_inodes::is_working_directory_visible;
 use crate::replies::InodeAttributes;
 
 /// `st_blksize`. Programs size their buffers by it, and each system call is a round trip.
@@ -49,8 +49,7 @@ impl FileSystem {
         }
         let (reader_id, needs_lease) = {
             let state = inode.lock_state();
-            let is_readable =
-                |id: &u64| state.handles.get(id).is_some_and(|handle| handle.is_readable);
+            let is_readable = |id: &u64| state.find_handle(*id).is_some_and(Handle::is_readable);
             (handle_id.filter(is_readable), !state.is_recently_validated() && state.has_readers())
         };
         let validation = if needs_lease { self.validate_version(&inode).await } else { Ok(None) };
@@ -58,13 +57,20 @@ impl FileSystem {
         if handle_id.is_none() {
             inode.lock_state().record_stat(thread_id);
         }
-        if validation.is_err() {
-            self.keep_stale_length(&inode).await;
+        // The kernel then returns the reply's length to the caller, and keeps its own.
+        if validation.is_err() && inode.lock_state().has_stale_length() {
+            self.drop_pages(&inode, 0..0).await;
         }
         let mut reply = self.build_attributes(&inode);
         if let Some(handle_id) = reader_id {
+            let admission = async {
+                validation?;
+                self.validate_lock_for_read(&inode).await?;
+                inode.lock_state().admit_read(handle_id, thread_id)
+            };
+            let descriptor = Descriptor { inode_number, handle_id };
             reply.timeout =
-                self.admit_read(&inode, handle_id, thread_id, validation.map(drop)).await?;
+                admission.await.map_err(|errno| self.translate_read_error(descriptor, errno))?;
         }
         Ok(reply)
     }
@@ -91,7 +97,7 @@ impl FileSystem {
         self.require_access(caller, inode_number, mask).await?;
         if mask == AccessFlags::X_OK
             && inode.is_directory()
-            && !is_working_directory_visible(thread_id)
+            && self.processes.find_working_directory(thread_id).is_none()
         {
             self.directory_users.lock().hidden_numbers.insert(inode_number);
         }
@@ -119,7 +125,7 @@ impl FileSystem {
         match self.client.stat(&inode.get_path()).await {
             Ok(entry) => _ = inode.lock_state().merge_known_version(&entry, requested_at),
             Err(error) if error.kind() == ErrorKind::NotFound && !self.is_volume(inode.number) => {
-                inode.lock_state().is_unlinked = true
+                inode.lock_state().mark_unlinked(None)
             }
             Err(error) => return Err(translate_error(error)),
         }
@@ -151,7 +157,7 @@ impl FileSystem {
             }
             self.record_write_under_locks(&inode, thread_id);
             self.resize_file(&inode, handle_id, thread_id, |_| length).await?;
-            inode.lock_state().kernel_cache.replied_length = length;
+            inode.lock_state().record_replied_length(length);
         }
         let modified = changes.mtime.and_then(|time| match time {
             TimeOrNow::SpecificTime(time) => Some(time.into()),
@@ -161,7 +167,7 @@ impl FileSystem {
         let mode = changes.mode.map(|mode| u32::from(mode.bits()) & 0o7777);
         if mode.is_some() || modified.is_some() {
             // A draft takes them into its commit, and a truncation suspends writeback.
-            if changes.size.is_none() && inode.lock_state().draft.is_none() {
+            if changes.size.is_none() && inode.lock_state().draft().is_none() {
                 self.wait_for_earlier_data(inode_number, thread_id).await?;
             }
             match self.store_attributes(&inode, mode, modified).await {
@@ -176,7 +182,6 @@ impl FileSystem {
         Ok(self.build_attributes(&inode))
     }
 
-    /// A draft takes the attributes into its commit, so `cp -p` and `tar` make one version.
     async fn store_attributes(
         &self,
         inode: &Arc<Inode>,
@@ -184,21 +189,8 @@ impl FileSystem {
         modified: Option<UnixTime>,
     ) -> Result<()> {
         let mut locked = inode.lock_content().await;
-        {
-            let state = &mut *locked.lock_state();
-            state.advance_change_time();
-            state.local_time.take_if(|_| modified.is_some());
-            if let Some(draft) = &mut state.draft {
-                (draft.mode, draft.modified) =
-                    (mode.or(draft.mode), modified.unwrap_or(draft.modified));
-                draft.is_time_set |= modified.is_some();
-                return Ok(());
-            }
-            if state.is_unlinked || state.creation.is_some() {
-                state.entry.mode = mode.unwrap_or(state.entry.mode);
-                state.entry.modified = modified.unwrap_or(state.entry.modified);
-                return Ok(());
-            }
+        if !locked.lock_state().change_attributes(mode, modified) {
+            return Ok(());
         }
         let (path, attributes) = (inode.get_path(), Attributes { mode, modified, metadata: None });
         let requested_at = BootTime::now();
@@ -209,7 +201,7 @@ impl FileSystem {
     }
 
     pub(crate) fn read_link(&self, inode_number: u64) -> Result<Vec<u8>> {
-        match &self.get_inode(inode_number)?.lock_state().entry.kind {
+        match &self.get_inode(inode_number)?.lock_state().entry().kind {
             EntryKind::Symlink { target } => Ok(target.clone().into_bytes()),
             _ => Err(Errno::EINVAL),
         }
@@ -224,11 +216,11 @@ impl FileSystem {
             blocks: size.div_ceil(512),
             atime: modified.into(),
             mtime: modified.into(),
-            ctime: state.changed.into(),
-            crtime: state.entry.created.into(),
-            kind: get_file_type(&state.entry),
+            ctime: state.get_change_time().into(),
+            crtime: state.entry().created.into(),
+            kind: get_file_type(state.entry()),
             perm: state.get_mode() as u16,
-            nlink: u32::from(!state.is_unlinked && !state.is_removed),
+            nlink: u32::from(state.link() < Link::Removed),
             blksize: if size < LARGE_FILE_BYTES {
                 PREFERRED_IO_BYTES
             } else {

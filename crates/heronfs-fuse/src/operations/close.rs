@@ -5,39 +5,11 @@ use std::sync::Arc;
 use fuser::{Errno, LockOwner};
 use heronfs_client::Error;
 
-use super::commit::CommitCause;
 use super::{Descriptor, FileSystem};
-use crate::draft::Caller;
 use crate::errno::Result;
-use crate::inode::{Inode, InodeState};
+use crate::inode::Inode;
+use crate::inode_state::{Caller, CommitCause, CommitTrigger};
 use crate::lock_table::LockOwnerId;
-use crate::processes::{Opener, get_session_id, is_exiting};
-
-/// Returns whether a `close` of `handle_id` by `caller` must acknowledge writes.
-fn has_writes_of(state: &InodeState, handle_id: u64, caller: Caller) -> bool {
-    state.draft.as_ref().filter(|draft| draft.has_writes).is_some_and(|draft| {
-        let opener = draft.openers.get(&handle_id);
-        draft.has_anonymous_writes
-            || state.writers.contains(caller)
-            || opener.is_some_and(|opener| opener.thread_id == caller.thread_id)
-    })
-}
-
-/// Returns the opener of `handle_id` if the draft consists only of its creation or truncation.
-fn find_only_opener(state: &InodeState, handle_id: u64) -> Option<Opener> {
-    let draft =
-        state.draft.as_ref().filter(|draft| !draft.has_writes && draft.openers.len() == 1)?;
-    draft.openers.get(&handle_id).copied()
-}
-
-/// Returns whether the draft has changes that no `close` of a remaining handle is certain to commit.
-fn is_abandoned(state: &InodeState) -> bool {
-    state.draft.as_ref().is_some_and(|draft| {
-        !state.has_writers()
-            || draft.has_anonymous_writes
-            || (!draft.has_writes && draft.openers.is_empty())
-    })
-}
 
 impl FileSystem {
     /// Serves each `close` of a descriptor, also of a duplicate. It ends the caller's POSIX locks.
@@ -55,16 +27,16 @@ impl FileSystem {
             self.write_back_during_flush(&inode, handle_id, caller.thread_id, release).await;
         self.record_flush(&inode, handle_id, thread_id);
         result?;
-        if inode.lock_state().draft.is_some() {
+        if inode.lock_state().draft().is_some() {
             self.check_detachment();
         }
-        let result = inode.lock_state().get_handle(handle_id).map(drop);
+        let result = inode.lock_state().check_handle(handle_id);
         // A commit by another process has lost the stores of this one, which ignores the result.
         if result.is_err()
-            && inode.lock_state().kernel_cache.rename_error.is_some()
-            && is_exiting(thread_id)
+            && inode.lock_state().kernel_cache().rename_error.is_some()
+            && self.processes.is_exiting(thread_id)
         {
-            self.record_unreported_failure(&inode, get_session_id(thread_id));
+            self.record_unreported_failure(&inode, self.processes.find_session_id(thread_id));
         }
         result
     }
@@ -77,28 +49,27 @@ impl FileSystem {
     ) -> Result<()> {
         let (opener, is_new) = {
             let state = inode.lock_state();
-            let opener = find_only_opener(&state, handle_id).filter(|_| !state.is_unlinked);
-            (opener, state.creation.is_some())
+            (state.find_only_opener(handle_id), state.creation().is_some())
         };
         // A redirection closes a duplicate before its job writes. In doubt, an empty file is
         // committed only if it replaces nothing.
         let may_have_duplicate = match opener {
-            Some(opener) => {
-                opener.find_duplicate(caller.thread_id, inode.number).await.unwrap_or(!is_new)
-            }
+            Some(opener) => self
+                .processes
+                .has_duplicate(opener, caller.thread_id, inode.number)
+                .await
+                .unwrap_or(!is_new),
             None => true,
         };
-        let is_due = |state: &InodeState| {
-            has_writes_of(state, handle_id, caller)
-                || (!may_have_duplicate && find_only_opener(state, handle_id).is_some())
-        };
-        // The kernel names no process for a store, so even a child's `exec` commits those of a mapping.
-        let is_requested = opener.is_some() || inode.lock_state().writers.contains(caller);
-        let cause = if is_requested { CommitCause::Requested } else { CommitCause::Implicit };
-        let result = self.commit_for_cause_if(inode, cause, is_due).await;
-        inode.lock_state().implicit_commit_id.take_if(|_| is_requested);
-        if result.is_err() && is_exiting(caller.thread_id) {
-            self.record_unreported_failure(inode, get_session_id(caller.thread_id));
+        let process_id = self.processes.find_process_id(caller.thread_id);
+        let trigger = CommitTrigger::Close { handle_id, caller, process_id, may_have_duplicate };
+        let cause = inode.lock_state().get_commit_cause(trigger);
+        let result = self.commit_on(inode, trigger).await;
+        if cause == CommitCause::Requested {
+            inode.lock_state().retain_version();
+        }
+        if result.is_err() && self.processes.is_exiting(caller.thread_id) {
+            self.record_unreported_failure(inode, self.processes.find_session_id(caller.thread_id));
         }
         result
     }
@@ -107,17 +78,21 @@ impl FileSystem {
     pub(crate) async fn sync_file(&self, descriptor: Descriptor) -> Result<()> {
         let inode = self.get_inode(descriptor.inode_number)?;
         self.wait_for_exited_processes(Some(&inode)).await;
-        let get_handle_error = || inode.lock_state().get_handle(descriptor.handle_id).map(drop);
+        let get_handle_error = || inode.lock_state().check_handle(descriptor.handle_id);
         let mut result = get_handle_error();
         let has_own_writes = inode.lock_state().has_writes_through(descriptor.handle_id);
         let inodes = self.lock_inodes().list_inodes_of_node(&inode);
         for other in inodes.iter().filter(|_| get_handle_error().is_ok()) {
-            if Arc::ptr_eq(other, &inode) {
-                result = self.commit_draft(&mut self.lock_content_for_commit(other).await).await;
-            } else {
-                // The kernel has written back only the pages of `inode`. A failure is recorded.
+            let is_own = Arc::ptr_eq(other, &inode);
+            // The kernel has written back only the pages of `inode`.
+            if !is_own {
                 self.write_back_pages(other).await;
-                let _ = self.commit_draft(&mut self.lock_content_for_commit(other).await).await;
+            }
+            let mut locked = self.lock_content_for_commit(other).await;
+            let commit_result = self.commit_draft(&mut locked, CommitCause::Requested).await;
+            // The failure of another inode is recorded.
+            if is_own {
+                result = commit_result;
             }
         }
         self.wait_for_earlier_file(&inode).await;
@@ -166,62 +141,21 @@ impl FileSystem {
     ) -> Result<()> {
         let (inode, _commit_token) = (self.get_inode(inode_number)?, self.commits.token());
         self.release_handle_locks(&inode, handle_id);
-        let handle = {
-            let mut state = inode.lock_state();
-            let handle = state.handles.remove(&handle_id);
-            if let Some(draft) = &mut state.draft {
-                draft.openers.remove(&handle_id);
-            }
-            if !state.has_writers() {
-                state.writers = Default::default();
-            }
-            if !state.has_readers() {
-                self.end_page_lease(&inode, &mut state);
-            }
-            if state.handles.is_empty() {
-                (state.file, state.is_held) = (None, false);
-            }
-            handle
-        };
-        if let Some(handle) = handle.filter(|handle| handle.is_writer) {
+        let handle = inode.lock_state().release_handle(handle_id);
+        if let Some(handle) = handle.filter(|handle| handle.is_writer()) {
             let session_id = self.get_closer_session_id(handle_id);
             let _registration = self.register_release(&inode, handle_id);
             // Only a readable handle has mappings. The stores of another are reported by its `close`.
-            let has_stores = (handle.is_readable || !self.has_unclosed_mappable_handle(&inode))
-                && inode.lock_state().draft.as_ref().is_some_and(|it| it.has_anonymous_writes);
-            let result = self.commit_if(&inode, is_abandoned).await;
-            inode.lock_state().implicit_commit_id = None;
+            let has_stores = (handle.is_readable() || !self.has_unclosed_mappable_handle(&inode))
+                && inode.lock_state().draft().is_some_and(|it| it.has_anonymous_writes);
+            let result = self.commit_on(&inode, CommitTrigger::Release).await;
+            inode.lock_state().retain_version();
             if result.is_err() && has_stores {
                 self.record_unreported_failure(&inode, session_id);
             }
             result?;
         }
         Ok(())
-    }
-
-    /// Commits if `is_due`, also after any commit in progress.
-    pub(super) async fn commit_if(
-        &self,
-        inode: &Arc<Inode>,
-        is_due: impl Fn(&InodeState) -> bool,
-    ) -> Result<()> {
-        self.commit_for_cause_if(inode, CommitCause::Requested, is_due).await
-    }
-
-    pub(super) async fn commit_for_cause_if(
-        &self,
-        inode: &Arc<Inode>,
-        cause: CommitCause,
-        is_due: impl Fn(&InodeState) -> bool,
-    ) -> Result<()> {
-        if !is_due(&inode.lock_state()) {
-            return Ok(());
-        }
-        let mut locked = self.lock_content_for_commit(inode).await;
-        if !is_due(&locked.lock_state()) {
-            return Ok(());
-        }
-        self.commit_draft_for(&mut locked, cause).await
     }
 
     /// Precedes a reply after which only a release may be left to commit a draft.
@@ -236,15 +170,14 @@ impl FileSystem {
     pub(crate) async fn finish_drafts(&self, are_files_closed: bool) {
         self.commits.close();
         self.commits.wait().await;
-        let has_draft = |state: &InodeState| state.draft.is_some() && !state.is_unlinked;
-        let inodes = self.lock_inodes().list_inodes(has_draft);
+        let inodes = self.lock_inodes().list_inodes(|state| state.linked_draft().is_some());
         for inode in inodes {
             let mut locked = inode.lock_content().await;
-            let awaits_close = locked.lock_state().draft.as_ref().is_some_and(|it| it.awaits_close);
-            if are_files_closed && !awaits_close {
-                locked.lock_state().append_call.finish();
-                let _ = self.commit_draft(&mut locked).await;
-            } else if has_draft(&locked.lock_state()) {
+            let awaits_close = locked.lock_state().linked_draft().map(|draft| draft.awaits_close);
+            if are_files_closed && awaits_close == Some(false) {
+                locked.lock_state().finish_append_call_if(|_| true);
+                let _ = self.commit_draft(&mut locked, CommitCause::Requested).await;
+            } else if awaits_close.is_some() {
                 let error = Error::Unavailable("the mount was stopped".to_owned());
                 self.fail_draft(&mut locked, error).await;
             }

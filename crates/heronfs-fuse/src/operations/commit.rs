@@ -1,43 +1,27 @@
 //! The commit of a draft: its conflicts with other clients, and its failure.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::Errno;
 use heronfs_client::{
     Attributes, Client, Condition, Entry, Error, ErrorKind, RemotePath, StoredContent, WriteOptions,
 };
-use heronfs_proto::index::{IndexError, OpenFileCommit, OpenFileId, UnixTime};
+use heronfs_proto::index::{IndexError, OpenFileId, UnixTime};
 use heronfs_proto::{BLOCK_BYTES, BootTime};
 
 use super::FileSystem;
-use crate::draft::{Draft, DraftKind};
-use crate::draft_content::{DraftContent, can_replace};
+use crate::draft_content::DraftContent;
 use crate::errno::{Result, translate_node_error};
-use crate::inode::{Inode, InodeState, LockedInode};
-use crate::kernel_cache::ALL_PAGES;
+use crate::inode::{Inode, LockedInode};
+use crate::inode_state::{
+    CommitCause, CommitTrigger, ConflictStep, Draft, DraftKind, InodeState, Publication,
+    can_replace,
+};
 use crate::queue::{is_outage, record_requests};
-use crate::watchdog::Message;
 
 /// A version whose upload ends later than this after its last change gets the time of its commit.
 const MAX_COMMIT_DELAY: Duration = Duration::from_millis(20);
-
-/// Why a draft is committed.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum CommitCause {
-    /// A program has asked for this version, so it is retained.
-    Requested,
-    /// The mount needs it, or cannot tell. The file's next commit replaces it without retention.
-    Implicit,
-}
-
-enum Publication {
-    /// The draft is this version.
-    Version(Entry),
-    /// This version ends with the appended bytes, wherever they were in the draft.
-    Append(Entry),
-    /// The draft only created or truncated the file, and another client has replaced it since.
-    Superseded,
-}
 
 /// Other clients can use the previous version until the commit, and `make` must take what they have
 /// built from it for older than this version.
@@ -47,56 +31,55 @@ fn build_attributes(draft: &Draft) -> Attributes {
     Attributes { mode: draft.mode, modified: Some(modified), metadata: None }
 }
 
-/// Returns whether `draft` is a truncation, and then only `O_APPEND` writes.
-fn can_follow_appends(draft: &Draft) -> bool {
-    draft.kind == DraftKind::Replacement
-        && !draft.has_positioned_writes
-        && !draft.has_outlasted_lock
-}
-
 pub(super) fn build_options(
     state: &InodeState,
     draft: &Draft,
     content: &DraftContent,
 ) -> WriteOptions {
-    let reservation = state.creation.as_ref().and_then(|creation| creation.reservation.as_ref());
+    let reservation = state.creation().and_then(|creation| creation.reservation.as_ref());
     let condition = match (reservation, draft.kind) {
         (Some(reservation), _) => reservation.condition(),
-        _ if state.creation.is_some() => Condition::NoEntry,
-        (_, DraftKind::Replacement) if draft.has_writes => Condition::Version(state.entry.version),
-        _ if content.starts_with(&state.entry) => Condition::AppendTo(state.entry.version),
-        _ => Condition::Version(state.entry.version),
+        _ if state.creation().is_some() => Condition::NoEntry,
+        (_, DraftKind::Replacement) if draft.has_writes() => {
+            Condition::Version(state.entry().version)
+        }
+        _ if content.starts_with(state.entry()) => Condition::AppendTo(state.entry().version),
+        _ => Condition::Version(state.entry().version),
     };
-    let mode = draft.mode.or(state.creation.as_ref().map(|_| state.entry.mode));
+    let mode = draft.mode.or(state.creation().map(|_| state.entry().mode));
     let attributes = Attributes { mode, ..build_attributes(draft) };
     WriteOptions { condition, create_parents: false, attributes, open_file: draft.open_file }
 }
 
 impl FileSystem {
-    /// Commits the inode's draft, if it has one. Success means that it is acknowledged.
-    pub(super) async fn commit_draft(&self, locked: &mut LockedInode<'_>) -> Result<()> {
-        self.commit_draft_for(locked, CommitCause::Requested).await
+    /// Commits if `trigger` calls for that, also after any commit in progress.
+    pub(super) async fn commit_on(
+        &self,
+        inode: &Arc<Inode>,
+        trigger: CommitTrigger<'_>,
+    ) -> Result<()> {
+        if !inode.lock_state().is_commit_due(trigger) {
+            return Ok(());
+        }
+        let mut locked = self.lock_content_for_commit(inode).await;
+        if !locked.lock_state().is_commit_due(trigger) {
+            return Ok(());
+        }
+        let cause = locked.lock_state().get_commit_cause(trigger);
+        self.commit_draft(&mut locked, cause).await
     }
 
-    /// Like [`Self::commit_draft`], for a commit that no program has asked for.
     pub(super) async fn commit_draft_implicitly(&self, locked: &mut LockedInode<'_>) -> Result<()> {
-        self.commit_draft_for(locked, CommitCause::Implicit).await
+        self.commit_draft(locked, CommitCause::Implicit).await
     }
 
-    pub(super) async fn commit_draft_for(
+    /// Commits the inode's draft, if it has one. Success means that it is acknowledged.
+    pub(super) async fn commit_draft(
         &self,
         locked: &mut LockedInode<'_>,
         cause: CommitCause,
     ) -> Result<()> {
-        let is_implicit = cause == CommitCause::Implicit;
-        let draft = {
-            let mut state = locked.lock_state();
-            let draft = state.draft.clone().filter(|_| !state.is_unlinked);
-            let last_id = state.implicit_commit_id.take_if(|_| !is_implicit || draft.is_some());
-            let id = last_id.or_else(|| is_implicit.then(|| OpenFileId(rand::random())));
-            let open_file = id.map(|open_file_id| OpenFileCommit { open_file_id, is_implicit });
-            draft.map(|draft| Draft { open_file, ..draft })
-        };
+        let draft = locked.lock_state().start_commit(cause, OpenFileId(rand::random()));
         let Some(draft) = draft else { return Ok(()) };
         let (_commit_token, started_at) = (self.commits.token(), BootTime::now());
         let (inode, content) =
@@ -116,41 +99,26 @@ impl FileSystem {
             self.queue.wait_for_volume(&inode.volume).await?;
             self.publish_under_lock(locked, &draft).await
         });
-        let entry = match record_requests(&self.client, &record, publication).await {
-            Ok(Publication::Version(entry)) => entry,
-            Ok(Publication::Append(entry)) => {
-                self.invalidate_moved_bytes(locked, &entry);
-                entry
-            }
-            Ok(Publication::Superseded) => {
-                self.discard_draft(locked);
-                locked.lock_state().file = None;
-                return Ok(());
-            }
+        let publication = match record_requests(&self.client, &record, publication).await {
+            Ok(publication) => publication,
             Err(error) if is_outage(&error) => {
                 let (description, guards) = started_commit;
                 tracing::warn!(path = description.display_path, %error, "a commit is queued");
                 let content = locked.content.take().expect("a draft has content");
                 Box::pin(self.queue.push_commit(description, content, guards)).await;
-                self.fail_writers(locked, Errno::EIO);
+                self.change_inode(locked, |state| state.fail_draft(Errno::EIO));
                 return Err(Errno::EIO);
             }
             Err(error) => return Err(Box::pin(self.fail_draft(locked, error)).await),
         };
         // Any other version still lacks the writes of a failed commit.
-        let is_new = draft.kind != DraftKind::Append && locked.lock_state().creation.is_some();
-        if is_new || draft.kind == DraftKind::Replacement {
-            self.take_sync_error(locked.inode);
+        let is_new = draft.kind != DraftKind::Append && locked.lock_state().creation().is_some();
+        let is_stored = !matches!(publication, Publication::Superseded);
+        if is_stored && (is_new || draft.kind == DraftKind::Replacement) {
+            self.take_sync_error(inode);
         }
-        *locked.content = None;
-        locked.lock_state().keep_seen_times(&entry);
-        self.set_version(locked, entry, started_at);
-        let mut state = locked.lock_state();
-        state.finish_draft();
-        self.advance_unlocked_reads(inode, &state);
-        let open_file = draft.open_file.filter(|_| is_implicit && state.has_writers());
-        state.implicit_commit_id = open_file.map(|it| it.open_file_id);
-        state.handles.values_mut().for_each(|handle| handle.has_read_draft = false);
+        self.change_inode(locked, |state| state.finish_commit(&draft, publication, started_at));
+        self.advance_unlocked_reads(inode);
         Ok(())
     }
 
@@ -160,7 +128,7 @@ impl FileSystem {
         locked: &mut LockedInode<'_>,
         draft: &Draft,
     ) -> Result<Publication, Error> {
-        let Some(node_lock) = self.find_required_lock(locked.inode, &locked.lock_state()) else {
+        let Some(node_lock) = self.find_required_lock(locked.inode) else {
             return self.publish_draft(&self.client, locked, draft).await;
         };
         loop {
@@ -185,7 +153,7 @@ impl FileSystem {
     ) -> Result<Publication, Error> {
         loop {
             let (inode, path) = (locked.inode, locked.inode.get_path());
-            let creation = inode.lock_state().creation.clone();
+            let creation = inode.lock_state().creation().cloned();
             let content = locked.content.as_mut().expect("a draft has content");
             if draft.kind == DraftKind::Append && creation.is_none() {
                 return Self::append_content(client, &path, content, draft).await;
@@ -196,13 +164,13 @@ impl FileSystem {
                 Condition::Version(version) | Condition::AppendTo(version) => Some(version),
                 _ => None,
             };
-            let known = inode.lock_state().entry.clone();
+            let known = inode.lock_state().entry().clone();
             let commit = |stored| {
                 Self::commit_content(client, &path, &known, stored, draft, options.clone())
             };
             let conflict = match content.upload_and_commit(draft.length, commit).await {
                 Err(Error::Index(IndexError::NoSuchNode(_)))
-                    if !draft.has_writes && creation.is_none() =>
+                    if !draft.has_writes() && creation.is_none() =>
                 {
                     return Ok(Publication::Superseded);
                 }
@@ -212,7 +180,7 @@ impl FileSystem {
                 {
                     error
                 }
-                Err(Error::Stale { .. }) if can_follow_appends(draft) => {
+                Err(Error::Stale { .. }) if draft.can_follow_appends() => {
                     let options = WriteOptions { attributes: build_attributes(draft), ..options };
                     let result = content.append_behind_appends(client, &path, &known, options);
                     return result.await.map(Publication::Append);
@@ -231,23 +199,21 @@ impl FileSystem {
                 Err(error) if error.kind() == ErrorKind::NotFound && creation.is_some() => continue,
                 result => result?,
             };
-            let (is_identical, is_appended) = {
-                let state = inode.lock_state();
-                (state.is_identical_to(&current), current.extends(&state.entry))
-            };
-            if is_identical {
-                self.set_version(locked, current, requested_at);
-            } else if draft.kind == DraftKind::Append {
-                let node_path = RemotePath::from_node(path.volume, current.node_id());
-                return Self::append_content(client, &node_path, content, draft).await;
-            } else if !draft.has_writes && !is_appended {
-                // An edit looks like a replacement, but keeps bytes that the truncation has removed.
-                if current.size > 0 && inode.lock_state().has_bare_truncation() {
-                    self.record_sync_error(inode, Errno::ESTALE);
+            match self.change_inode(locked, |it| it.resolve_conflict(draft, &current, requested_at))
+            {
+                ConflictStep::Retry => {}
+                ConflictStep::Append => {
+                    let node_path = RemotePath::from_node(path.volume, current.node_id());
+                    let content = locked.content.as_ref().expect("a draft has content");
+                    return Self::append_content(client, &node_path, content, draft).await;
                 }
-                return Ok(Publication::Superseded);
-            } else {
-                return Err(conflict);
+                ConflictStep::Supersede { may_keep_truncated_bytes } => {
+                    if may_keep_truncated_bytes {
+                        self.record_sync_error(inode, Errno::ESTALE);
+                    }
+                    return Ok(Publication::Superseded);
+                }
+                ConflictStep::Fail => return Err(conflict),
             }
         }
     }
@@ -264,7 +230,7 @@ impl FileSystem {
     ) -> Result<Entry, Error> {
         let is_exclusive = matches!(options.condition, Condition::Reserved(_));
         let is_replacement = draft.kind == DraftKind::Replacement && !is_exclusive;
-        let may_replace = is_replacement && draft.has_writes && !draft.has_outlasted_lock;
+        let may_replace = !is_exclusive && draft.may_replace();
         stored.is_whole_file = is_replacement || is_exclusive;
         let deadline = BootTime::now() + client.timeout();
         loop {
@@ -291,7 +257,7 @@ impl FileSystem {
     async fn append_content(
         client: &Client,
         path: &RemotePath,
-        content: &mut DraftContent,
+        content: &DraftContent,
         draft: &Draft,
     ) -> Result<Publication, Error> {
         let (length, mut attributes) = (content.get_spooled_bytes(), build_attributes(draft));
@@ -299,22 +265,6 @@ impl FileSystem {
         attributes.modified.take_if(|_| !draft.is_time_set && length > BLOCK_BYTES as u64);
         let options = WriteOptions { attributes, open_file: draft.open_file, ..Default::default() };
         content.append_to_file(client, path, options).await.map(Publication::Append)
-    }
-
-    /// Follows the append that made `entry`, and fails the readers for which bytes have changed.
-    fn invalidate_moved_bytes(&self, locked: &LockedInode<'_>, entry: &Entry) {
-        let mut state = locked.lock_state();
-        let is_replaced = !state.is_extended_by(entry);
-        if is_replaced || entry.size != state.get_length() {
-            state.is_detached |= is_replaced;
-            state.last_remote_version = entry.version;
-            let start = if is_replaced { 0 } else { state.entry.size };
-            state.record_external_change(start..ALL_PAGES.end);
-            for handle in state.handles.values_mut() {
-                handle.is_stale |= is_replaced || handle.has_read_draft;
-            }
-            self.watchdog.send_message(&Message::DropPages { inode_number: locked.inode.number });
-        }
     }
 
     /// Moves the draft's writes to the recovery directory, and makes its writers report `error`.
@@ -331,23 +281,8 @@ impl FileSystem {
         locked.release_name().await;
         let errno = translate_node_error(error);
         self.record_sync_error(locked.inode, errno);
-        self.fail_writers(locked, errno);
+        self.change_inode(locked, |state| state.fail_draft(errno));
         errno
-    }
-
-    /// Ends the draft, whose content has been taken, and makes its writers report `errno`.
-    fn fail_writers(&self, locked: &mut LockedInode<'_>, errno: Errno) {
-        {
-            // The `close` of a child's inherited descriptor can commit them, and report the error to nobody.
-            let mut state = locked.lock_state();
-            let has_stores = state.draft.as_ref().is_some_and(|draft| draft.has_anonymous_writes)
-                && state.kernel_cache.has_served_pages();
-            state.kernel_cache.record_lost_stores(has_stores.then_some(errno));
-        }
-        for handle in locked.lock_state().handles.values_mut().filter(|handle| handle.is_writer) {
-            handle.commit_error.get_or_insert(errno);
-        }
-        self.discard_draft(locked);
     }
 
     /// Makes the next `fsync` of the file of `inode` report `errno`.
@@ -362,23 +297,5 @@ impl FileSystem {
         }
         let paths = self.list_paths(inode);
         self.sync_errors.lock().take_error(&paths)
-    }
-
-    /// Returns the inode to its last version. A new file has none, and so ceases to exist.
-    fn discard_draft(&self, locked: &mut LockedInode<'_>) {
-        *locked.content = None;
-        let mut inodes = self.lock_inodes();
-        let mut state = locked.lock_state();
-        state.discard_draft();
-        if let Some(creation) = &state.creation {
-            inodes.remove_new_file(locked.inode, &creation.location);
-            inodes.remove_name(locked.inode.number);
-        }
-        let is_new = state.creation.is_some();
-        state.is_detached |= is_new;
-        for handle in state.handles.values_mut() {
-            handle.is_stale |= is_new || handle.has_read_draft;
-        }
-        self.watchdog.send_message(&Message::DropPages { inode_number: locked.inode.number });
     }
 }

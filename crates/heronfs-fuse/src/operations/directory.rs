@@ -133,7 +133,7 @@ impl FileSystem {
             inode_number,
         });
         let new_files = directory.new_files.clone();
-        let linked_files = new_files.iter().filter(|(_, inode)| !inode.lock_state().is_unlinked);
+        let linked_files = new_files.iter().filter(|(_, inode)| !inode.lock_state().is_unlinked());
         let new_items = linked_files.map(|(name, inode)| Item {
             position: Position::NewFile(name.clone()),
             file_type: FileType::RegularFile,
@@ -154,7 +154,7 @@ impl FileSystem {
         for ListedEntry { entry, .. } in items {
             let inode = self.lock_inodes().find_by_node(&directory.volume, entry);
             if let Some(inode) =
-                inode.filter(|inode| inode.lock_state().entry.version < entry.version)
+                inode.filter(|inode| inode.lock_state().entry().version < entry.version)
             {
                 drop(inode.lock_content().await);
             }

@@ -11,8 +11,8 @@ use parking_lot::Mutex;
 use tokio_util::sync::DropGuard;
 
 use super::FileSystem;
-use crate::inode::{Inode, InodeState};
-use crate::processes::get_session_id;
+use crate::inode::Inode;
+use crate::inode_state::Handle;
 use crate::running_operations::RunningOperations;
 
 #[derive(Default)]
@@ -32,21 +32,14 @@ struct FlushedHandle {
     session_id: Option<u32>,
 }
 
-/// Returns whether the inode can have changes that no `close` commits.
-fn may_commit_at_release(state: &InodeState) -> bool {
-    let has_changes =
-        state.draft.as_ref().is_some_and(|it| it.has_anonymous_writes || !it.has_writes);
-    !state.is_unlinked && (has_changes || state.may_have_dirty_pages())
-}
-
 impl FileSystem {
     /// Follows each `close` of a descriptor of `handle_id` by `thread_id`.
     pub(super) fn record_flush(&self, inode: &Arc<Inode>, handle_id: u64, thread_id: u32) {
-        let may_commit = may_commit_at_release(&inode.lock_state());
-        let session_id = may_commit.then(|| get_session_id(thread_id)).flatten();
+        let may_commit = inode.lock_state().may_commit_at_release();
+        let session_id = may_commit.then(|| self.processes.find_session_id(thread_id)).flatten();
         let mut handles = self.unawaited_commits.flushed_handles.lock();
         // The release can overtake an interrupted flush.
-        if inode.lock_state().handles.get(&handle_id).is_some_and(|handle| handle.is_writer) {
+        if inode.lock_state().find_handle(handle_id).is_some_and(Handle::is_writer) {
             let handle =
                 FlushedHandle { inode: inode.clone(), settled_at: BootTime::ZERO, session_id };
             handles.entry(handle_id).or_insert(handle);
@@ -57,7 +50,7 @@ impl FileSystem {
     /// changes wait until the result is dropped.
     pub(super) fn register_release(&self, inode: &Inode, handle_id: u64) -> Option<DropGuard> {
         let UnawaitedCommits { flushed_handles, releases, .. } = &self.unawaited_commits;
-        let has_draft = inode.lock_state().draft.is_some();
+        let has_draft = inode.lock_state().draft().is_some();
         let registration = has_draft.then(|| releases.register_operation(()));
         flushed_handles.lock().remove(&handle_id);
         registration
@@ -71,8 +64,8 @@ impl FileSystem {
     /// Returns whether a handle can modify pages of `inode`, and none of its descriptors was closed yet.
     pub(super) fn has_unclosed_mappable_handle(&self, inode: &Inode) -> bool {
         let flushed_handles = self.unawaited_commits.flushed_handles.lock();
-        inode.lock_state().handles.iter().any(|(handle_id, handle)| {
-            handle.is_readable && handle.is_writer && !flushed_handles.contains_key(handle_id)
+        inode.lock_state().iter_handles().any(|(handle_id, handle)| {
+            handle.can_modify_pages() && !flushed_handles.contains_key(&handle_id)
         })
     }
 
@@ -99,7 +92,7 @@ impl FileSystem {
         let (started_at, mut handles) = (BootTime::now(), Vec::new());
         for (&handle_id, handle) in &*flushed_handles.lock() {
             let is_own = own_inode.is_some_and(|own| own.number == handle.inode.number);
-            if !is_own && may_commit_at_release(&handle.inode.lock_state()) {
+            if !is_own && handle.inode.lock_state().may_commit_at_release() {
                 handles.push((handle_id, handle.inode.clone(), handle.settled_at));
             }
         }
@@ -121,11 +114,10 @@ impl FileSystem {
             let has_writebacks = {
                 let state = inode.lock_state();
                 let is_recent = state
-                    .draft
-                    .as_ref()
+                    .draft()
                     .is_some_and(|it| it.has_anonymous_writes && it.changed_at > settled_at);
-                state.handles.contains_key(&handle_id)
-                    && (is_recent || state.kernel_cache.writeback_count > 0)
+                state.find_handle(handle_id).is_some()
+                    && (is_recent || state.kernel_cache().writeback_count > 0)
             };
             if has_writebacks {
                 self.write_back_pages(&inode).await;

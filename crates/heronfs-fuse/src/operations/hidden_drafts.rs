@@ -11,25 +11,8 @@ use heronfs_proto::BootTime;
 use heronfs_proto::index::UnixTime;
 
 use super::FileSystem;
-use super::commit::CommitCause;
-use crate::draft::{Draft, DraftKind};
-use crate::draft_content::can_replace;
-use crate::inode::{Inode, InodeState};
-use crate::local_time::RemoteCommit;
-
-impl InodeState {
-    /// Returns whether the draft has all of the content, and its commit will replace `current`.
-    fn will_replace(&self, current: &Entry) -> bool {
-        self.can_be_looked_up()
-            && current.version > self.entry.version
-            && can_replace(&self.entry, current)
-            && self.draft.as_ref().is_some_and(|draft| {
-                draft.kind == DraftKind::Replacement
-                    && draft.has_writes
-                    && !draft.has_outlasted_lock
-            })
-    }
-}
+use crate::inode::Inode;
+use crate::inode_state::{CommitTrigger, RemoteCommit};
 
 impl FileSystem {
     /// Returns whether readers get the draft of `inode` instead of `current`. Clocks decide only that,
@@ -38,15 +21,12 @@ impl FileSystem {
         if !inode.lock_state().will_replace(current) {
             return false;
         }
-        let known = inode.lock_state().remote_commit.filter(|it| it.version == current.version);
+        let known = inode.lock_state().find_remote_commit(current.version);
         let commit = match known {
             Some(commit) => commit,
             None => Box::pin(self.measure_commit(&inode.volume, current)).await,
         };
-        let mut state = inode.lock_state();
-        state.remote_commit = Some(commit);
-        let is_later = |draft: &Draft| commit.measured_at - draft.changed_at <= commit.age;
-        state.will_replace(current) && state.draft.as_ref().is_some_and(is_later)
+        inode.lock_state().is_draft_later(current, commit)
     }
 
     /// The index has dated `current`. Its clock is read between two instants, which bound the error of
@@ -79,23 +59,17 @@ impl FileSystem {
     /// it has tried that.
     pub(super) async fn commit_hidden_drafts(&self, number: u64) -> bool {
         let Ok(inode) = self.get_inode(number) else { return false };
-        let current = inode.lock_state().entry.clone();
-        let is_hidden = |state: &InodeState| {
-            let is_outdated =
-                state.entry.version < current.version && !state.will_replace(&current);
-            let mut drafts = state.draft.iter().filter(|draft| draft.has_writes);
-            !state.is_unlinked && drafts.any(|it| it.kind == DraftKind::Append || is_outdated)
-        };
+        let current = inode.lock_state().entry().clone();
+        let trigger = CommitTrigger::Lookup(&current);
         let mut others = self.lock_inodes().list_inodes_of_node(&inode);
-        others.retain(|other| other.number != number && is_hidden(&other.lock_state()));
+        others.retain(|other| other.number != number && other.lock_state().is_commit_due(trigger));
         // A commit that fails in an outage would fail their writers.
         if others.is_empty() || !Box::pin(self.is_index_writable(&inode.volume)).await {
             return false;
         }
         for other in &others {
             // Their writers report a failure.
-            let _ =
-                Box::pin(self.commit_for_cause_if(other, CommitCause::Implicit, is_hidden)).await;
+            let _ = Box::pin(self.commit_on(other, trigger)).await;
         }
         true
     }

@@ -7,14 +7,14 @@ use std::time::Duration;
 use fuser::Errno;
 use heronfs_client::{Entry, Error, OpenOptions, RemotePath};
 use heronfs_proto::BootTime;
-use heronfs_proto::index::{DIRECTORY_LEASE_DURATION, IndexError};
+use heronfs_proto::index::IndexError;
 
 use super::{FileSystem, RequestedName};
 use crate::errno::{Result, translate_error};
 use crate::inode::Inode;
 use crate::inode_table::{ALIAS_MARKER, InodeTable, Location, ROOT_INODE};
 use crate::interruption::ChangeTarget;
-use crate::processes::read_ancestry;
+
 use crate::replies::{InodeAttributes, VOLUME_NAME_TIMEOUT};
 use crate::thread_lookups::ThreadLookup;
 
@@ -23,15 +23,10 @@ const PREFETCH_BYTES: u64 = 128 << 10;
 /// The timeout of a lookup that repeats one that has just had its whole timeout.
 const REPEAT_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Returns whether `thread_id` is known not to be the watchdog's, whose lookup is a relocation itself.
-fn is_outside_daemon(thread_id: u32) -> bool {
-    read_ancestry(thread_id).is_some_and(|ids| !ids.contains(&std::process::id()))
-}
-
 impl FileSystem {
     /// Asks the index, so that an open sees every acknowledged write and rename.
     ///
-    /// A directory is remembered for [`DIRECTORY_LEASE_DURATION`]. The kernel cannot do that: it
+    /// The name of a directory has a short lease in the client. The kernel cannot do that: it
     /// starts a timeout only when the calling thread runs again (journal/mount-file-model.md).
     pub(crate) async fn look_up(
         self: &Arc<Self>,
@@ -82,11 +77,13 @@ impl FileSystem {
                 let number = reply.attributes.ino.0;
                 let continued = continued_relocation.filter(|it| it.inode_number == number);
                 lookup.relocation = continued.or(lookup.relocation.take());
-                // The kernel can have discarded an earlier reply with this parent.
+                // The kernel can have discarded an earlier reply with this parent. The watchdog's lookup is a
+                // relocation itself.
                 if lookup.relocation.is_none()
                     && reply.is_directory()
                     && self.find_unmoved_mark(number).is_some()
-                    && is_outside_daemon(requested.thread_id)
+                    && (self.processes.list_ancestry(requested.thread_id))
+                        .is_some_and(|ids| !ids.contains(&std::process::id()))
                 {
                     lookup.relocation = Some(self.start_relocation(number, &lookup.location));
                 }
@@ -110,7 +107,7 @@ impl FileSystem {
         }
         match &result {
             Ok(reply) if reply.is_directory() => {
-                self.directory_users.lock().record_lookup(requested.thread_id);
+                self.directory_users.lock().record_lookup(self.processes, requested.thread_id);
             }
             Ok(_) => {}
             // The kernel drops the name, which `getcwd` needs.
@@ -151,9 +148,10 @@ impl FileSystem {
         thread_id: u32,
     ) -> Result<InodeAttributes> {
         let now = BootTime::now();
-        {
+        if let Some(node_id) = self.client.find_leased_directory(path) {
             let mut inodes = self.lock_inodes();
-            if let Some(inode) = inodes.find_leased_directory(now, &lookup.location)
+            if let Some(inode) = inodes.find_by_name(&lookup.location)
+                && inode.lock_state().entry().node_id() == node_id
                 && lookup.preceding_number != Some(inode.number)
                 && !(thread_id == 0 && inodes.may_have_other_name(now, &inode, &lookup.location))
             {
@@ -197,10 +195,6 @@ impl FileSystem {
             self.mark_unmoved(number);
         }
         let reply = self.publish_entry(location, path, entry, requested_at, thread_id).await;
-        if reply.is_directory() && location.parent != ROOT_INODE {
-            let expiry = requested_at + DIRECTORY_LEASE_DURATION;
-            self.lock_inodes().set_lease_expiry(reply.attributes.ino.0, location, expiry);
-        }
         lookup.relocation =
             moved_number.map(|_| self.start_relocation(reply.attributes.ino.0, location));
         Ok(reply)
@@ -235,7 +229,7 @@ impl FileSystem {
         let result = self.client.prefetch_during(path, OpenOptions { version: None, range }, query);
         let result = result.await;
         if let Err(Error::Index(IndexError::NoSuchNode(_))) = result {
-            self.get_inode(lookup.location.parent)?.lock_state().is_unlinked = true;
+            self.get_inode(lookup.location.parent)?.lock_state().mark_unlinked(None);
         }
         let (entry, file) = result.map_err(|error| match error {
             // Programs search every ancestor for names such as `.git`, and fail on `EACCES`.
@@ -278,20 +272,20 @@ impl FileSystem {
                     }
                 }
             };
-            let is_known = {
-                let mut state = inode.lock_state();
-                if self.must_avoid_pages(&inode, &state) || state.get_excess_range().is_some() {
-                    replaced_number = Some(inode.number);
-                    continue;
-                }
-                state.merge_known_version(&entry, requested_at)
-            };
+            // A commit of appends can fail the readers, so this is checked twice.
+            let accepts_reader = || inode.lock_state().accepts_new_readers();
+            let is_known = || inode.lock_state().merge_known_version(&entry, requested_at);
             // The lock waits for a commit of this mount, which may have made that version.
             let follow_entry = async || {
                 let mut locked = self.lock_content_to_follow(&inode, &entry).await;
                 self.follow_version(&mut locked, &entry, requested_at).await
             };
-            if is_known || follow_entry().await {
+            if accepts_reader()
+                && (is_known()
+                    || follow_entry().await
+                    || self.move_idle_connections(&inode, &entry, requested_at).await)
+                && accepts_reader()
+            {
                 // Without a thread ID, any lookup may be for the destination of a rename.
                 let mut inodes = self.lock_inodes();
                 if thread_id != 0 || !inodes.may_have_other_name(requested_at, &inode, location) {

@@ -2,7 +2,6 @@
 
 mod append_calls;
 mod attributes;
-mod cached_writes;
 mod close;
 mod commit;
 mod directory;
@@ -19,7 +18,6 @@ mod permissions;
 mod polling;
 mod queueing;
 mod read;
-mod stale_length;
 mod unreported_failures;
 mod versions;
 mod volume;
@@ -36,17 +34,15 @@ use std::time::SystemTime;
 use fuser::Errno;
 use heronfs_client::{Client, Name, RemotePath};
 use heronfs_proto::BootTime;
-use heronfs_proto::index::VolumeInfo;
-pub(crate) use locks::ObservedVersion;
-pub(crate) use open::build_placeholder;
 use parking_lot::{Mutex, MutexGuard};
 use tokio_util::task::TaskTracker;
 
 use crate::credentials::{Credentials, EntryOwner};
 use crate::errno::{Result, translate_error};
-use crate::inode::Inode;
+use crate::inode::{Inode, OuterMutex, OutputSink};
 use crate::inode_table::{InodeTable, Location, ROOT_INODE};
 use crate::interruption::ChangeTarget;
+use crate::processes::ProcessTable;
 use crate::queue::CommitQueue;
 use crate::running_operations::RunningOperations;
 use crate::session_threads::SessionThreads;
@@ -58,12 +54,13 @@ use crate::watchdog::Watchdog;
 
 /// The state of one mount.
 ///
-/// Locks are taken in this order: the index lock of a file, the content of a new file, that of
-/// another inode, the inode table, the state of one inode, `locks`.
+/// An operation can wait while it has the index lock of a file, and then the content of an inode. The
+/// mutexes are held for one step, and nothing is locked under the state of an inode.
 pub(crate) struct FileSystem {
     /// For the tasks that an operation starts.
     weak_self: Weak<Self>,
     client: Client,
+    pub processes: ProcessTable,
     mount_point: PathBuf,
     spool_directory: Arc<SpoolDirectory>,
     queue: CommitQueue,
@@ -80,9 +77,9 @@ pub(crate) struct FileSystem {
     pub interrupted_targets: RunningOperations<ChangeTarget>,
     /// By handle ID, until their replies.
     pub page_reads: RunningOperations<u64>,
-    locks: Mutex<locks::MountLocks>,
+    locks: OuterMutex<locks::MountLocks>,
     sync_errors: Mutex<SyncErrors>,
-    inodes: Mutex<InodeTable>,
+    inodes: OuterMutex<InodeTable>,
     directories: Mutex<HashMap<u64, Arc<tokio::sync::Mutex<directory::OpenDirectory>>>>,
     directory_users: Mutex<moved_directories::DirectoryUsers>,
     writebacks: Mutex<writeback::Writebacks>,
@@ -90,12 +87,8 @@ pub(crate) struct FileSystem {
     thread_lookups: Mutex<ThreadLookups>,
     /// An open has used the file of the last lookup, so a program probably reads small files in turn.
     expects_read: AtomicBool,
-    /// Only volumes that exist have an entry.
-    volumes: Mutex<HashMap<Name, (BootTime, VolumeInfo)>>,
     /// The volumes that a lookup has found, so that the removal of a grant is reported as such.
     found_volumes: Mutex<HashSet<Name>>,
-    /// The last estimate of the cluster's free bytes, and the time until which it is used.
-    free_space: Mutex<(u64, BootTime)>,
     commits: TaskTracker,
     owner: EntryOwner,
     mounted_at: SystemTime,
@@ -138,24 +131,31 @@ impl FileSystem {
             interrupted_changes: RunningOperations::default(),
             interrupted_targets: RunningOperations::default(),
             page_reads: RunningOperations::default(),
-            locks: Mutex::default(),
+            locks: OuterMutex::default(),
             sync_errors: Mutex::default(),
-            inodes: Mutex::default(),
+            processes: ProcessTable::new(),
+            inodes: OuterMutex::new(InodeTable::new(Self::build_output_sink(weak_self.clone()))),
             directories: Mutex::default(),
             directory_users: Mutex::default(),
             writebacks: Mutex::default(),
             next_handle_id: AtomicU64::new(1),
             thread_lookups: Mutex::default(),
             expects_read: AtomicBool::new(false),
-            volumes: Mutex::default(),
             found_volumes: Mutex::default(),
-            free_space: Mutex::default(),
             commits: TaskTracker::new(),
             owner: EntryOwner {
                 user_id: rustix::process::getuid().as_raw(),
                 group_id: rustix::process::getgid().as_raw(),
             },
             mounted_at: SystemTime::now(),
+        })
+    }
+
+    fn build_output_sink(weak_self: Weak<Self>) -> OutputSink {
+        Arc::new(move |number, output| {
+            if let Some(file_system) = weak_self.upgrade() {
+                file_system.perform_output(number, output);
+            }
         })
     }
 

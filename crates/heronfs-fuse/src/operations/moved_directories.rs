@@ -6,17 +6,13 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Weak};
 
-use futures::future::join_all;
-use heronfs_client::Name;
-use heronfs_proto::index::{Query, Reply};
 use tokio::task::spawn_blocking;
 
 use super::FileSystem;
-use super::polling::{POLL_INTERVAL, split_into_batches};
+use super::polling::POLL_INTERVAL;
 use crate::inode::Inode;
 use crate::inode_table::Location;
-use crate::open_inodes::{iter_descriptors, iter_process_ids, read_working_directory};
-use crate::processes::read_process_id;
+use crate::processes::ProcessTable;
 use crate::thread_lookups::Relocation;
 use crate::watchdog::Task;
 
@@ -41,9 +37,9 @@ pub(super) struct DirectoryUsers {
 
 impl DirectoryUsers {
     /// Follows the lookup of a directory by `thread_id`, whose process can outlast it.
-    pub(super) fn record_lookup(&mut self, thread_id: u32) {
+    pub(super) fn record_lookup(&mut self, processes: ProcessTable, thread_id: u32) {
         if self.thread_ids.insert(thread_id) {
-            self.thread_ids.extend(read_process_id(thread_id));
+            self.thread_ids.extend(processes.find_process_id(thread_id));
         }
     }
 }
@@ -61,8 +57,8 @@ impl FileSystem {
                 let scan = spawn_blocking(move || scanner.list_used_directories(thread_ids));
                 let directories = scan.await.unwrap_or_default();
                 has_used_directories = !directories.is_empty();
-                for (volume, batch) in split_into_batches(directories) {
-                    tokio::spawn(file_system.clone().poll_paths(volume, batch));
+                for directory in directories {
+                    tokio::spawn(file_system.clone().poll_path(directory));
                 }
             }
         }
@@ -73,13 +69,14 @@ impl FileSystem {
         let find_directory = |number| {
             self.get_inode(number).ok().filter(|it| it.is_directory() && !self.is_volume(number))
         };
-        let process_ids = HashSet::from_iter(iter_process_ids());
+        let processes = ProcessTable::for_any_namespace();
+        let process_ids = HashSet::from_iter(processes.iter_process_ids());
         let mut numbers = HashSet::<u64>::from_iter(
-            process_ids.iter().filter_map(|&id| read_working_directory(id)),
+            process_ids.iter().filter_map(|&id| processes.find_working_directory(id)),
         );
         thread_ids.extend(process_ids.difference(&self.directory_users.lock().scanned_process_ids));
         thread_ids.retain(|&thread_id| {
-            let open_numbers = iter_descriptors(thread_id).map(|(_, number)| number);
+            let open_numbers = processes.iter_open_inodes(thread_id);
             let directories = Vec::from_iter(open_numbers.filter_map(find_directory));
             numbers.extend(directories.iter().map(|directory| directory.number));
             !directories.is_empty()
@@ -96,19 +93,16 @@ impl FileSystem {
         numbers.into_iter().filter_map(find_directory).collect()
     }
 
-    async fn poll_paths(self: Arc<Self>, volume: Name, directories: Vec<Arc<Inode>>) {
-        let node_ids = directories.iter().map(|directory| directory.lock_state().entry.node_id());
-        let (client, query) =
-            (self.client.with_timeout(POLL_INTERVAL), Query::GetNodePaths(node_ids.collect()));
+    async fn poll_path(self: Arc<Self>, directory: Arc<Inode>) {
+        let (volume, node_id) = (&directory.volume, directory.lock_state().entry().node_id());
         // After an error, the next poll asks again.
-        let Ok(Reply::NodePaths(paths)) = client.query(&volume, query).await else { return };
-        let moves = directories.iter().zip(paths).filter_map(|(directory, path)| {
-            let path = format!("/{volume}/{}", path?.as_str());
-            let is_known = self.lock_inodes().has_linked_path(directory.number, &path);
-            let is_unmoved = self.find_unmoved_mark(directory.number).is_some();
-            (is_unmoved || !is_known).then(|| self.look_up_in_kernel(directory.number, path))
-        });
-        join_all(moves).await;
+        let client = self.client.with_timeout(POLL_INTERVAL);
+        let Ok(Some(path)) = client.lease_node_path(volume, node_id).await else { return };
+        let path = format!("/{volume}/{}", path.as_str());
+        let is_known = self.lock_inodes().has_linked_path(directory.number, &path);
+        if !is_known || self.find_unmoved_mark(directory.number).is_some() {
+            self.look_up_in_kernel(directory.number, path).await;
+        }
     }
 
     /// Returns whether the kernel now has the directory `number` at `path`, which starts at the mount point.

@@ -5,15 +5,15 @@ use std::sync::Arc;
 
 use fuser::{Errno, RenameFlags};
 use heronfs_client::{
-    Attributes, Condition, Entry, Error, ErrorKind, RemotePath, RemoveMode, WriteOptions,
+    Attributes, Condition, Entry, Error, ErrorKind, File, RemotePath, RemoveMode, WriteOptions,
 };
 use heronfs_proto::BootTime;
 use heronfs_proto::index::IndexError;
 
 use super::{FileSystem, RequestedName};
-use crate::draft::DraftKind;
 use crate::errno::{Result, translate_error};
 use crate::inode::{Inode, LockedInode};
+use crate::inode_state::{CommitTrigger, DraftKind};
 use crate::inode_table::Location;
 use crate::replies::InodeAttributes;
 
@@ -127,16 +127,12 @@ impl FileSystem {
             None => self.commit_holders_files(destination, started_at).await?,
         }
         self.commit_holders_files(source, started_at).await?;
-        // The new name must have the content that the program has written.
+
         for inode in &[self.list_inodes_at(source), self.list_changing_descendants(source)].concat()
         {
             self.write_back_pages(inode).await;
             inode.lock_state().take_rename_error()?;
-            self.commit_if(inode, |state| {
-                state.creation.is_some()
-                    || state.draft.as_ref().is_some_and(|draft| draft.has_writes)
-            })
-            .await?;
+            self.commit_on(inode, CommitTrigger::Rename).await?;
         }
         let rename = |condition| {
             self.client.rename(source_path, destination_path, build_options(condition, None))
@@ -188,14 +184,14 @@ impl FileSystem {
         let mut locked_new_file = None;
         if let Some(inode) = &new_file {
             let locked = inode.lock_content().await;
-            locked_new_file = Some(locked).filter(|locked| locked.lock_state().creation.is_some());
+            locked_new_file =
+                Some(locked).filter(|locked| locked.lock_state().creation().is_some());
         }
         let output = self.take_committed_name(location, path, mutate).await?;
         if let Some(locked) = locked_new_file {
             locked.release_name().await;
             self.lock_inodes().remove_new_file(locked.inode, location);
-            self.record_unlink(&locked);
-            Self::mark_unlinked(&locked, None);
+            self.record_unlink(&locked, None);
         }
         self.sync_errors.lock().remove_path(path);
         Ok(output)
@@ -209,10 +205,11 @@ impl FileSystem {
         mutate: impl Fn(Condition) -> Mutation,
     ) -> Result<T> {
         let inode = self.lock_inodes().find_by_name(location);
-        let mut target = inode.filter(|inode| inode.lock_state().creation.is_none()).map(|inode| {
-            let version = inode.lock_state().entry.version;
-            (inode, version)
-        });
+        let mut target =
+            inode.filter(|inode| inode.lock_state().creation().is_none()).map(|inode| {
+                let version = inode.lock_state().entry().version;
+                (inode, version)
+            });
         while let Some((inode, version)) = target {
             // The index does not know the new files that are still open in a directory.
             if !self.lock_inodes().list_new_files(inode.number).is_empty() {
@@ -221,7 +218,7 @@ impl FileSystem {
             let locked = inode.lock_content().await;
             let (version, has_readers) = {
                 let state = locked.lock_state();
-                (version.max(state.entry.version), state.has_readers())
+                (version.max(state.entry().version), state.has_readers())
             };
             let held_file = match has_readers {
                 true => self.hold_version(&inode).await.or_else(ignore_stale_version)?,
@@ -231,10 +228,9 @@ impl FileSystem {
                 Err(Error::Index(IndexError::VersionMismatch { .. })) => drop(locked),
                 result => {
                     let output = result.map_err(translate_error)?;
-                    self.record_unlink(&locked);
-                    Self::mark_unlinked(&locked, held_file);
+                    self.record_unlink(&locked, held_file);
                     // An expired lock is restored only on the version that is known under it.
-                    let node_lock = self.find_required_lock(&inode, &locked.lock_state());
+                    let node_lock = self.find_required_lock(&inode);
                     node_lock.inspect(|node_lock| node_lock.set_version(None));
                     drop(locked);
                     self.unlink_other_drafts(&inode).await;
@@ -254,21 +250,20 @@ impl FileSystem {
 
     /// Ends the drafts of the other inodes of the node, which has just lost its name through `inode`.
     async fn unlink_other_drafts(&self, inode: &Arc<Inode>) {
-        let has_had_reader = inode.lock_state().has_had_reader;
+        let has_had_reader = inode.lock_state().has_had_reader();
         let inodes = self.lock_inodes().list_inodes_of_node(inode);
         for other in inodes.iter().filter(|other| !Arc::ptr_eq(other, inode)) {
             let mut locked = other.lock_content().await;
-            let draft = locked.lock_state().draft.as_ref().map(|it| (it.kind, it.has_writes));
+            let draft = locked.lock_state().draft().map(|it| (it.kind, it.has_writes()));
             // A reader such as `gzip` has missed these writes. A lookup commits appends instead.
             if has_had_reader
                 && matches!(draft, Some((DraftKind::Edit | DraftKind::Replacement, true)))
-                && !locked.lock_state().is_unlinked
+                && !locked.lock_state().is_unlinked()
             {
-                let node_id = locked.lock_state().entry.node_id();
+                let node_id = locked.lock_state().entry().node_id();
                 self.fail_draft(&mut locked, IndexError::NoSuchNode(node_id).into()).await;
             } else if draft.is_some() {
-                self.record_unlink(&locked);
-                Self::mark_unlinked(&locked, None);
+                self.record_unlink(&locked, None);
             }
         }
     }
@@ -279,9 +274,12 @@ impl FileSystem {
         inodes.find_by_name(location).map_or(Vec::new(), |inode| inodes.list_inodes_of_node(&inode))
     }
 
-    fn record_unlink(&self, locked: &LockedInode<'_>) {
+    /// Records that this mount has taken the inode's name. `held_file` is from [`Self::hold_version`].
+    fn record_unlink(&self, locked: &LockedInode<'_>, held_file: Option<File>) {
         self.lock_inodes().remove_name(locked.inode.number);
-        locked.lock_state().advance_change_time();
+        let mut state = locked.lock_state();
+        state.advance_change_time();
+        state.mark_unlinked(held_file);
     }
 }
 

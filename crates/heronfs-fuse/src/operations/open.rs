@@ -2,32 +2,19 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Instant;
 
-use fuser::{Errno, FopenFlags};
-use heronfs_client::{Entry, EntryKind, LEASE_DURATION, VersionId, WriteOptions};
-use heronfs_proto::index::UnixTime;
+use fuser::Errno;
+use heronfs_client::WriteOptions;
 use rustix::fs::OFlags;
 
 use super::writeback::KernelInodeLock;
 use super::{Descriptor, FileSystem, RequestedName};
-use crate::draft::DraftKind;
 use crate::errno::{Result, translate_error};
-use crate::inode::{Creation, Handle, Inode, InodeState, LockedInode};
+use crate::inode::{Inode, LockedInode};
+use crate::inode_state::{Creation, Handle, InodeState, MIN_TRUNCATION_DELAY, is_writing};
 use crate::inode_table::ALIAS_MARKER;
-use crate::processes::{Opener, read_process_id};
 use crate::replies::{InodeAttributes, OpenedFile};
 use crate::thread_lookups::ThreadLookup;
-use crate::truncation;
-
-/// Returns the entry of a new file that has no version yet.
-pub(crate) fn build_placeholder(mode: u32) -> Entry {
-    Entry { mode, ..Entry::new(VersionId(0), EntryKind::File, UnixTime::now()) }
-}
-
-fn is_writing(flags: OFlags) -> bool {
-    flags.intersects(OFlags::WRONLY | OFlags::RDWR | OFlags::TRUNC | OFlags::CREATE)
-}
 
 impl FileSystem {
     /// Creates a file that other clients see at its first commit. `O_EXCL` reserves its name at once.
@@ -40,7 +27,7 @@ impl FileSystem {
         let thread_id = requested.thread_id;
         let (location, path) = self.resolve_mutable_name(&requested)?;
         let parent = self.get_inode(location.parent)?;
-        if parent.lock_state().is_unlinked {
+        if parent.lock_state().is_unlinked() {
             return Err(Errno::ENOENT);
         }
         self.require_write_access(&path.volume).await?;
@@ -56,11 +43,9 @@ impl FileSystem {
             directory_reservation = Some(result.map_err(translate_error)?);
         }
         let creation = Creation { location: location.clone(), path, reservation };
-        let inode = self.lock_inodes().insert_new_file(creation, build_placeholder(mode));
+        let inode = self.lock_inodes().insert_new_file(creation, mode);
         let opened = self.add_handle(&inode, flags | OFlags::CREATE, thread_id).await?;
-        if let Some(draft) = &mut inode.lock_state().draft {
-            draft.directory_reservation = directory_reservation;
-        }
+        inode.lock_state().reserve_directory(directory_reservation);
         Ok((self.publish_inode(&mut self.lock_inodes(), inode, &location), opened))
     }
 
@@ -69,7 +54,8 @@ impl FileSystem {
     async fn make_explicit(&self, directory: &Inode) -> Result<()> {
         let mut options = WriteOptions { create_parents: false, ..WriteOptions::default() };
         {
-            let entry = &directory.lock_state().entry;
+            let state = directory.lock_state();
+            let entry = state.entry();
             match (entry.is_implicit(), entry.has_user_metadata()) {
                 // That of a deleted marker would make the directory an object again.
                 (true, true) => options.attributes.metadata = Some(Default::default()),
@@ -79,9 +65,8 @@ impl FileSystem {
             }
         }
         let result = self.client.create_directory(&directory.get_path(), options).await;
-        let Entry { history, metadata, .. } = result.map_err(translate_error)?;
-        let entry = &mut directory.lock_state().entry;
-        (entry.history, entry.metadata) = (history, metadata);
+        let entry = result.map_err(translate_error)?;
+        directory.lock_state().record_explicit_directory(entry);
         Ok(())
     }
 
@@ -112,7 +97,7 @@ impl FileSystem {
         let needs_refresh = {
             let state = inode.lock_state();
             let needs_file = !flags.intersects(OFlags::WRONLY | OFlags::TRUNC) && !state.is_local();
-            state.creation.is_none() && (!is_validated || (needs_file && state.file.is_none()))
+            state.creation().is_none() && (!is_validated || (needs_file && state.file().is_none()))
         };
         if needs_refresh {
             match Box::pin(self.refresh_version(&inode, &inode.get_path())).await {
@@ -157,7 +142,7 @@ impl FileSystem {
         let kernel_lock = if needs_lock { self.lock_kernel_inode(inode).await } else { None };
         let locked = self.lock_reported_content(inode).await?;
         if kernel_lock.is_none() && may_race(&locked.lock_state()) {
-            tokio::time::sleep(truncation::MIN_DELAY).await;
+            tokio::time::sleep(MIN_TRUNCATION_DELAY).await;
         }
         Ok((locked, kernel_lock))
     }
@@ -170,7 +155,7 @@ impl FileSystem {
         thread_id: u32,
     ) -> Result<OpenedFile> {
         let (handle_id, process_id) =
-            (self.allocate_handle_id(), read_process_id(thread_id).unwrap_or(0));
+            (self.allocate_handle_id(), self.processes.find_process_id(thread_id).unwrap_or(0));
         if is_writing(flags) {
             self.record_open_under_locks(inode, thread_id, !flags.contains(OFlags::WRONLY));
         }
@@ -179,63 +164,28 @@ impl FileSystem {
             false => (inode.lock_content().await, None),
         };
         // The name was taken since the lookup, when the file had no reader for which to hold its version.
-        if locked.lock_state().is_unlinked && !flags.contains(OFlags::WRONLY) {
-            Self::mark_unlinked(&locked, Box::pin(self.hold_version(inode)).await?);
+        if locked.lock_state().is_unlinked() && !flags.contains(OFlags::WRONLY) {
+            let held_file = Box::pin(self.hold_version(inode)).await?;
+            locked.lock_state().mark_unlinked(held_file);
         }
-        let mut state = locked.lock_state();
-        if state.creation.is_some() && state.draft.is_none() && !flags.contains(OFlags::CREATE) {
-            // The first commit has failed since the lookup.
-            return Err(Errno::ESTALE);
-        }
+        locked.lock_state().check_open(flags)?;
+        let mut opener = None;
         if flags.intersects(OFlags::TRUNC | OFlags::CREATE) {
-            self.prepare_content(&mut locked, &state).truncate(0)?;
-            let is_truncating = flags.contains(OFlags::TRUNC);
-            let kind = if is_truncating { DraftKind::Replacement } else { DraftKind::Append };
-            state.delay_padded_pages(thread_id);
-            state.record_resize(0);
-            if state.has_writers() {
-                state.kernel_cache.former_lengths.truncated_at = Some(Instant::now());
-            }
-            let draft = state.record_change(kind, 0);
-            draft.spooled_bytes = 0;
-            draft.openers.insert(handle_id, Opener::new(thread_id));
-            kernel_lock.into_iter().for_each(KernelInodeLock::finish_truncation);
+            self.prepare_content(&mut locked).truncate(0)?;
+            // Only a reader needs the progress of the thread.
+            let measured_id = if locked.lock_state().has_readers() { thread_id } else { 0 };
+            opener = Some((
+                self.processes.describe_opener(thread_id),
+                self.processes.measure_progress(measured_id),
+            ));
         }
-        let (is_readable, is_writer) = (!flags.contains(OFlags::WRONLY), is_writing(flags));
-        let is_synchronous = flags.intersects(OFlags::SYNC);
-        // The page cache would split an append at a page boundary. A synchronous one needs it, because
-        // only there an `fsync` shows the end of the system call.
-        let is_direct = flags.contains(OFlags::WRONLY | OFlags::APPEND) && !is_synchronous;
-        let handle = Handle {
-            opener_id: thread_id,
-            process_id,
-            observed_version: self.record_observed_version(inode, &state, process_id, flags),
-            is_readable,
-            is_writer,
-            is_synchronous,
-            is_direct,
-            has_read_draft: is_readable && state.has_draft_in_pages(),
-            ..Handle::default()
-        };
-        state.handles.insert(handle_id, handle);
-        self.record_possible_connection(handle_id, flags);
-        state.has_had_reader |= is_readable;
-        if is_readable && state.pages.served_bytes > 0 {
-            let expiry = state.validated_at + LEASE_DURATION;
-            self.extend_page_lease(inode, &mut state, expiry);
-        }
-        let mut reply_flags = FopenFlags::FOPEN_KEEP_CACHE;
-        reply_flags.set(FopenFlags::FOPEN_DIRECT_IO, is_direct);
-        // Only a flush tells which process closes a descriptor, and so loses its POSIX locks.
-        let needs_flush = is_writer || self.has_record_locks(inode, &state);
-        reply_flags.set(FopenFlags::FOPEN_NOFLUSH, !needs_flush);
-        drop(state);
-        if is_readable {
-            self.lock_inodes().record_reader(inode);
-        }
-        if is_writer {
-            self.lock_inodes().record_writer(inode);
-        }
+        let observed_version = self.record_observed_version(inode, process_id, flags);
+        let handle = Handle::new(flags, thread_id, process_id, observed_version);
+        let has_record_locks = self.has_record_locks(inode);
+        let reply_flags =
+            locked.lock_state().open_handle(handle_id, handle, opener, has_record_locks);
+        kernel_lock.into_iter().for_each(KernelInodeLock::finish_truncation);
+        self.lock_inodes().record_open(inode, !flags.contains(OFlags::WRONLY), is_writing(flags));
         let descriptor = Descriptor { inode_number: inode.number, handle_id };
         Ok(OpenedFile { descriptor, flags: reply_flags })
     }

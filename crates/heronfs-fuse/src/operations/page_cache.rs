@@ -3,23 +3,21 @@
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use fuser::Errno;
-use futures::future::maybe_done;
+use futures::future::{join3, maybe_done};
 use heronfs_client::{File, LEASE_DURATION};
 use heronfs_proto::BootTime;
+use tokio_util::sync::CancellationToken;
 
 use super::FileSystem;
 use crate::errno::Result;
-use crate::inode::{Inode, InodeState};
-use crate::kernel_cache::{ALL_PAGES, RaiseSignals};
+use crate::inode::Inode;
+use crate::inode_state::{ALL_PAGES, Output, PAGE_BYTES, RENEWAL_INTERVAL, RaiseSignals};
 use crate::watchdog::{Message, Task};
 
-/// How often the lease is checked. A deadline is not extended by less than this.
-pub(super) const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
-/// Fewer pages than this are dropped when their lease ends, unless a mapping can modify them.
-const MIN_RENEWED_BYTES: u64 = 1 << 20;
+/// The last page of a write is dropped again this often while writebacks can be what blocks that.
+const MAX_ATTEMPT_COUNT: usize = 8;
 
 /// Returns the end of the lease on `file`, the result of [`FileSystem::validate_version`].
 pub(super) fn get_lease_expiry(file: Option<&File>) -> BootTime {
@@ -27,34 +25,41 @@ pub(super) fn get_lease_expiry(file: Option<&File>) -> BootTime {
 }
 
 impl FileSystem {
+    /// Performs `output` of the inode `inode_number`, whose state is locked.
+    pub(super) fn perform_output(self: Arc<Self>, inode_number: u64, output: Output) {
+        let message = match output {
+            Output::DropPages => Message::DropPages { inode_number },
+            Output::SetDeadline(time) => {
+                Message::SetDeadline { inode_number, deadline: time - BootTime::ZERO }
+            }
+            Output::CancelDeadline => Message::CancelDeadline { inode_number },
+            Output::StartRenewals => {
+                return drop(tokio::spawn(self.renew_page_lease(inode_number)));
+            }
+            Output::SendKernelUpdate => {
+                return drop(tokio::spawn(async move {
+                    if let Ok(inode) = self.get_inode(inode_number) {
+                        self.send_kernel_update(&inode).await;
+                    }
+                }));
+            }
+        };
+        self.watchdog.send_message(&message);
+    }
     /// Returns once the kernel's pages and length show every earlier change of `inode`.
     ///
     /// This waits for page reads and writebacks, so the caller must hold nothing that they need.
     pub(super) async fn synchronize_kernel(&self, inode: &Inode) {
-        let is_pending = {
-            let mut state = inode.lock_state();
-            state.unobserved_offset = None;
-            state.kernel_cache.has_pending_update()
-        };
-        if is_pending {
+        if inode.lock_state().observe_changes() {
             Box::pin(self.send_kernel_update(inode)).await;
         }
     }
 
-    /// Precedes the reply to a lookup or a `getattr`. For a new modification time the kernel would drop
-    /// every page, also one that an `O_DIRECT` read of another file system has pinned. It discards the reply after an invalidation of
-    /// the attributes, and still returns them to the caller. A reply with a new length must be applied.
+    /// Precedes the reply to a lookup or a `getattr`. After an invalidation of the attributes, the kernel
+    /// discards that reply, and still returns it to the caller.
     pub(super) async fn prepare_attribute_reply(&self, inode: &Inode) {
         self.synchronize_kernel(inode).await;
-        let must_keep_pages = {
-            let mut state = inode.lock_state();
-            let length = state.get_reported_length();
-            std::mem::replace(&mut state.kernel_cache.replied_length, length) == length
-                && state.may_have_dirty_pages()
-                && state.get_excess_range().is_none()
-                && !state.kernel_cache.truncation.is_some_and(|it| it.is_recent())
-        };
-        if must_keep_pages {
+        if inode.lock_state().must_discard_attributes() {
             self.drop_pages(inode, 0..0).await;
         }
     }
@@ -74,46 +79,101 @@ impl FileSystem {
         // kernel zeroes the rest of the last page, which can contain a later append by then.
         let raised_length = (length > update.safe_length).then_some(length);
         if raised_length.is_some() || (update.has_missed_length && length > 0) {
-            update.page_readers.wait_for_progress(&signals.page_read).await;
-            self.watchdog.run_task(Task::RaiseLength { inode_number: inode.number, length }).await;
+            self.processes
+                .wait_for_page_readers(update.page_readers.iter(), &signals.page_read)
+                .await;
+            self.raise_kernel_length(inode, length).await;
         }
-        let zeroed_range = inode.lock_state().kernel_cache.finish_raise();
+        let zeroed_range = inode.lock_state().finish_raise();
         drop(raise_guard);
         invalidation.as_mut().await;
         let has_inode = invalidation.take_output() == Some(true);
         if let Some(range) = zeroed_range {
             self.drop_pages(inode, range).await;
         }
-        inode.lock_state().kernel_cache.finish_update(&update, raised_length, has_inode);
+        inode.lock_state().finish_kernel_update(&update, raised_length, has_inode);
     }
 
     /// Precedes the read of a page. If a mapping can modify it, the kernel first gets the length that
     /// an unfinished write would give it. The lock of the content excludes a truncation.
     pub(super) async fn confirm_kernel_length(&self, inode: &Arc<Inode>) -> Result<()> {
-        let get_length = |state: &InodeState| {
-            let is_needed = state.kernel_cache.has_unconfirmed_length && state.can_modify_pages();
-            Some(state.get_reported_length()).filter(|&length| is_needed && length > 0)
-        };
-        if get_length(&inode.lock_state()).is_none() {
+        if inode.lock_state().get_unconfirmed_length().is_none() {
             return Ok(());
         }
         let locked = inode.lock_content().await;
-        let Some(length) = get_length(&locked.lock_state()) else { return Ok(()) };
-        let task = self.watchdog.run_task(Task::RaiseLength { inode_number: inode.number, length });
-        tokio::time::timeout(self.client.timeout(), task).await.map_err(|_| Errno::EIO)?;
-        locked.lock_state().kernel_cache.has_unconfirmed_length = false;
+        let Some(length) = locked.lock_state().get_unconfirmed_length() else { return Ok(()) };
+        let raise = self.raise_kernel_length(inode, length);
+        tokio::time::timeout(self.client.timeout(), raise).await.map_err(|_| Errno::EIO)?;
+        locked.lock_state().confirm_length();
         Ok(())
     }
 
-    /// Precedes the reply to a write that makes the kernel's length at least `end`. If `O_TRUNC` has
+    /// Precedes the reply to a direct write that makes the kernel's length at least `end`. If `O_TRUNC` has
     /// overtaken it, that length exceeds the content, so no padded page may be cached.
-    pub(super) async fn drop_overtaken_pages(&self, inode: &Inode, end: u64) {
+    pub(super) async fn finish_direct_write(&self, inode: &Inode, end: u64) {
+        self.synchronize_kernel(inode).await;
         if inode.lock_state().record_write_end(end) {
             self.drop_pages(inode, ALL_PAGES).await;
-            if let Some(truncation) = &mut inode.lock_state().kernel_cache.truncation {
-                truncation.record_overtaken_write();
+            self.answer_overtaken_write(inode);
+        }
+    }
+
+    fn answer_overtaken_write(&self, inode: &Inode) {
+        let Some(truncation) = inode.lock_state().kernel_cache().truncation else { return };
+        let caller = self.processes.measure_progress(truncation.caller.thread_id);
+        inode.lock_state().answer_overtaken_write(caller);
+    }
+
+    /// Precedes the reply to the cached write of `range`. The kernel can keep its last page locked until
+    /// then, so this awaits no update.
+    pub(super) async fn finish_cached_write(
+        &self,
+        inode: &Arc<Inode>,
+        range: &Range<u64>,
+        is_applied: bool,
+    ) -> Result<()> {
+        let (wrong_range, mut has_locked_page) =
+            (inode.lock_state().find_wrong_pages(range, is_applied), false);
+        if let Some(wrong_range) = wrong_range {
+            let is_overtaken = wrong_range == ALL_PAGES;
+            has_locked_page =
+                !Box::pin(self.drop_pages_during_write(inode, wrong_range, range.end)).await;
+            if is_overtaken {
+                self.answer_overtaken_write(inode);
             }
         }
+        let needs_raise = inode.lock_state().finish_cached_write(has_locked_page);
+        let result =
+            if needs_raise { Box::pin(self.confirm_kernel_length(inode)).await } else { Ok(()) };
+        inode.lock_state().schedule_kernel_update();
+        result
+    }
+
+    /// Drops the pages in `range` while a write that reaches `end` awaits its reply. Returns `false` if its
+    /// last page is locked: by that write, or by a read that will get the written bytes.
+    async fn drop_pages_during_write(&self, inode: &Inode, range: Range<u64>, end: u64) -> bool {
+        let handle_ids = Vec::from_iter(inode.lock_state().iter_handles().map(|(id, _)| id));
+        self.page_reads.wait_for_matching_operations(|id| handle_ids.contains(id)).await;
+        let offset = (end - 1) / PAGE_BYTES * PAGE_BYTES;
+        let drop_range =
+            async |range: Range<u64>| range.is_empty() || self.drop_pages(inode, range).await;
+        let count_writebacks = || inode.lock_state().kernel_cache().answered_writeback_count;
+        let drop_last_page = async {
+            for _ in 0..MAX_ATTEMPT_COUNT {
+                let answered_count = count_writebacks();
+                let task = Task::DropUnlockedPage { inode_number: inode.number, offset };
+                if self.watchdog.run_task(task).await {
+                    return true;
+                }
+                self.wait_for_writebacks(inode).await;
+                if count_writebacks() == answered_count {
+                    break;
+                }
+            }
+            false
+        };
+        let later_pages = offset.saturating_add(PAGE_BYTES)..range.end;
+        join3(drop_range(range.start..offset), drop_range(later_pages), drop_last_page).await.2
     }
 
     /// Returns whether the kernel has `inode`.
@@ -121,72 +181,56 @@ impl FileSystem {
         self.watchdog.run_task(Task::DropPages { inode_number: inode.number, range }).await
     }
 
-    /// Precedes the grant of a lock to `process_id`. Only a reply with attributes lowers the kernel's
-    /// length, so the watchdog asks for them through that process's descriptor. If `/proc` does not
-    /// show that, it opens the file itself.
-    pub(super) async fn lower_kernel_length(&self, inode: &Arc<Inode>, process_id: u32) {
-        if inode.lock_state().get_excess_range().is_some() {
-            let task = Task::RefreshAttributes { inode_number: inode.number, process_id };
-            let refresh = async {
-                self.watchdog.run_task(task).await
-                    || self
-                        .run_on_file(inode, None, |path| Task::RefreshFileAttributes { path })
-                        .await
-            };
-            let _ = tokio::time::timeout(self.client.timeout(), refresh).await;
+    async fn raise_kernel_length(&self, inode: &Inode, length: u64) {
+        self.watchdog.run_task(Task::RaiseLength { inode_number: inode.number, length }).await;
+    }
+
+    /// Follows a move to a shorter version, and returns whether the kernel has its length. Only a reply
+    /// with attributes lowers that, so the watchdog asks for them.
+    pub(super) async fn lower_kernel_length(&self, inode: &Arc<Inode>) -> bool {
+        if inode.lock_state().get_excess_range().is_none() {
+            return true;
+        }
+        let refresh = self.run_on_file(inode, None, |path| Task::RefreshAttributes { path });
+        let is_lowered = tokio::time::timeout(self.client.timeout(), refresh).await == Ok(true);
+        if is_lowered {
             inode.lock_state().clear_excess_range();
         }
+        is_lowered
     }
 
-    /// Precedes each reply that lets a process reach pages of `inode`, which are valid until `expiry`.
-    pub(super) fn extend_page_lease(
-        self: &Arc<Self>,
-        inode: &Arc<Inode>,
-        state: &mut InodeState,
-        expiry: BootTime,
-    ) {
-        let can_modify_pages = state.can_modify_pages();
-        let pages = &mut state.pages;
-        if expiry > pages.deadline + RENEWAL_INTERVAL || pages.deadline <= BootTime::now() {
-            pages.deadline = pages.deadline.max(expiry);
-            let (inode_number, deadline) = (inode.number, pages.deadline - BootTime::ZERO);
-            self.watchdog.send_message(&Message::SetDeadline { inode_number, deadline });
+    /// Follows a poll of `inode`. If that has found a replacement, this waits for the end of the lease, and then raises
+    /// the kernel's length beyond any file. `sendfile` and `splice` would report the old end without a request.
+    pub(super) async fn raise_stale_length(&self, inode: &Arc<Inode>) {
+        while inode.lock_state().can_raise_stale_length()
+            && let Ok(file) = self.validate_version(inode).await
+        {
+            tokio::time::sleep(get_lease_expiry(file.as_ref()) - BootTime::now()).await;
         }
-        if !pages.is_renewing && (pages.served_bytes >= MIN_RENEWED_BYTES || can_modify_pages) {
-            pages.is_renewing = true;
-            tokio::spawn(self.clone().renew_page_lease(inode.clone()));
-        }
-    }
-
-    /// Follows the release of the last readable handle. The pages stay for the next open.
-    pub(super) fn end_page_lease(&self, inode: &Inode, state: &mut InodeState) {
-        if std::mem::take(&mut state.pages.deadline) != BootTime::ZERO {
-            self.watchdog.send_message(&Message::CancelDeadline { inode_number: inode.number });
-        }
+        // A grant that moves the inode meanwhile waits for this lock, and then lowers the length.
+        let _update_guard = inode.kernel_update.lock().await;
+        let Some(thread_ids) = inode.lock_state().start_stale_length() else { return };
+        self.drop_pages(inode, ALL_PAGES).await;
+        self.processes
+            .wait_for_page_readers(thread_ids.into_iter(), &CancellationToken::new())
+            .await;
+        self.raise_kernel_length(inode, ALL_PAGES.end).await;
     }
 
     /// Sends every deadline again, to a watchdog that has been restarted.
     pub(crate) fn resend_page_deadlines(&self) {
-        for inode in self.lock_inodes().list_inodes(|state| state.pages.deadline != BootTime::ZERO)
-        {
-            let (inode_number, deadline) =
-                (inode.number, inode.lock_state().pages.deadline - BootTime::ZERO);
-            self.watchdog.send_message(&Message::SetDeadline { inode_number, deadline });
-        }
+        let inodes = self.lock_inodes().list_inodes(|state| state.has_readers());
+        inodes.iter().for_each(|inode| inode.lock_state().resend_deadline());
     }
 
-    async fn renew_page_lease(self: Arc<Self>, inode: Arc<Inode>) {
+    async fn renew_page_lease(self: Arc<Self>, inode_number: u64) {
+        let Ok(inode) = self.get_inode(inode_number) else { return };
         loop {
             tokio::time::sleep(RENEWAL_INTERVAL).await;
             let has_readers = inode.lock_state().has_readers();
-            let validation =
-                if has_readers { self.validate_version(&inode).await.ok() } else { None };
-            let mut state = inode.lock_state();
-            match validation.filter(|_| state.has_readers()) {
-                Some(file) => {
-                    self.extend_page_lease(&inode, &mut state, get_lease_expiry(file.as_ref()))
-                }
-                None => return state.pages.is_renewing = false,
+            let file = if has_readers { self.validate_version(&inode).await.ok() } else { None };
+            if !inode.lock_state().renew_page_lease(file.map(|it| get_lease_expiry(it.as_ref()))) {
+                return;
             }
         }
     }

@@ -33,11 +33,11 @@ impl FileSystem {
         let inode = self.get_inode(inode_number)?;
         let (is_directory, is_recent) = {
             let state = inode.lock_state();
-            (state.entry.is_directory(), state.is_recently_validated())
+            (state.entry().is_directory(), state.is_recently_validated())
         };
         let has_access = || {
             let mode = inode.lock_state().get_mode();
-            caller.has_access(self.owner, mode, is_directory, mask)
+            caller.has_access(self.processes, self.owner, mode, is_directory, mask)
         };
         if (is_recent || !is_directory) && has_access() {
             return Ok(());
@@ -46,7 +46,11 @@ impl FileSystem {
         if is_directory {
             Box::pin(self.refresh_directory(&inode)).await;
         }
-        let is_permitted = has_access() || self.watchdog.has_thread(caller.thread_id);
+        let is_permitted = has_access()
+            || self
+                .processes
+                .find_process_id(caller.thread_id)
+                .is_some_and(|id| self.watchdog.has_process_id(id));
         if is_permitted { Ok(()) } else { Err(Errno::EACCES) }
     }
 
@@ -91,7 +95,11 @@ impl FileSystem {
         self.require_creation_access(name).await?;
         let parent = self.get_inode(name.parent);
         let is_sticky = parent.is_ok_and(|it| it.lock_state().get_mode() & libc::S_ISVTX != 0);
-        if is_sticky && !name.caller.acts_as_owner(self.owner) { Err(Errno::EPERM) } else { Ok(()) }
+        if is_sticky && !name.caller.acts_as_owner(self.processes, self.owner) {
+            Err(Errno::EPERM)
+        } else {
+            Ok(())
+        }
     }
 
     pub(crate) async fn require_rename_access(
@@ -131,7 +139,7 @@ impl FileSystem {
                 false => self.require_access(caller, inode_number, AccessFlags::W_OK).await,
             };
         }
-        if inode_number == ROOT_INODE || caller.acts_as_owner(self.owner) {
+        if inode_number == ROOT_INODE || caller.acts_as_owner(self.processes, self.owner) {
             return Ok(());
         }
         // The kernel clears the set-user-ID and set-group-ID bits before a write.

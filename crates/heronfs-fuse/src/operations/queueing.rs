@@ -7,7 +7,7 @@ use std::time::Duration;
 use fuser::Errno;
 use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, stream};
-use heronfs_client::{Client, Condition, Entry, Error, ErrorKind, Name, NodeLock, RemotePath};
+use heronfs_client::{Client, Condition, Error, ErrorKind, Name, NodeLock, RemotePath};
 use heronfs_proto::BootTime;
 use heronfs_proto::index::UnixTime;
 use parking_lot::Mutex;
@@ -15,10 +15,10 @@ use tokio::task::spawn_blocking;
 use tokio_util::sync::CancellationToken;
 
 use super::FileSystem;
-use crate::draft::Draft;
 use crate::draft_content::{DraftContent, SharedLayout};
 use crate::errno::{Result, is_out_of_space, translate_error, translate_node_error};
 use crate::inode::Inode;
+use crate::inode_state::Draft;
 use crate::queue::description::{ContentLayout, DraftDescription, Expectation};
 use crate::queue::{CommitGuards, QueuedCommit};
 
@@ -82,8 +82,9 @@ impl FileSystem {
         self.spool_directory.run.remove_lock_file();
     }
 
-    /// Returns the content for a new draft of `inode`, whose version is `entry`.
-    pub(super) fn create_content(&self, inode: &Inode, entry: Entry) -> DraftContent {
+    /// Returns the content for a new draft of `inode`.
+    pub(super) fn create_content(&self, inode: &Inode) -> DraftContent {
+        let entry = inode.lock_state().entry().clone();
         let (client, directory) = (self.client.clone(), self.spool_directory.clone());
         let content = DraftContent::new(client, inode.volume.clone(), directory, entry);
         self.queue_tasks.layouts.lock().insert(inode.number, Arc::downgrade(&content.shared));
@@ -121,7 +122,7 @@ impl FileSystem {
             // A store can be much older than the draft that its writeback starts.
             let is_due =
                 |it: &Draft| it.has_anonymous_writes || it.started_at + min_age <= started_at;
-            let changed_at = inode.lock_state().draft.as_ref().filter(|it| is_due(it))?.changed_at;
+            let changed_at = inode.lock_state().draft().filter(|it| is_due(it))?.changed_at;
             let layout = self.queue_tasks.layouts.lock().get(&inode.number)?.upgrade()?;
             let file_system = self.clone();
             Some(spawn_blocking(move || {
@@ -150,7 +151,7 @@ impl FileSystem {
         changed_at: BootTime,
     ) -> std::io::Result<()> {
         let (record, mut checkpointed_at) = (&layout.record, layout.checkpointed_at.lock());
-        if inode.lock_state().is_unlinked {
+        if inode.lock_state().is_unlinked() {
             return record.remove_checkpoint();
         }
         if record.has_started_commit() {
@@ -185,17 +186,17 @@ impl FileSystem {
     ) -> DraftDescription {
         let (display_path, target) =
             (self.lock_inodes().describe_path(inode.number), inode.get_path());
-        let volume_id = self.volumes.lock().get(&inode.volume).map(|(_, info)| info.volume_id);
+        let volume_id = self.client.find_last_volume_info(&inode.volume).map(|info| info.volume_id);
         let state = inode.lock_state();
-        let expectation = match &state.creation {
-            None => Expectation::Version(state.entry.version),
+        let expectation = match state.creation() {
+            None => Expectation::Version(state.entry().version),
             Some(creation) => match creation.reservation.as_ref().map(|it| it.condition()) {
                 Some(Condition::Reserved(id)) => Expectation::Reservation(id),
                 _ => Expectation::NoEntry,
             },
         };
-        let draft = state.draft.clone().unwrap_or_default();
-        let (length, creation_mode) = (state.get_length(), state.entry.mode);
+        let draft = state.draft().cloned().unwrap_or_default();
+        let (length, creation_mode) = (state.get_length(), state.entry().mode);
         drop(state);
         DraftDescription {
             sequence: self.spool_directory.allocate_number(),
@@ -205,7 +206,7 @@ impl FileSystem {
             volume_id,
             expectation,
             kind: draft.kind,
-            has_writes: draft.has_writes,
+            has_writes: draft.has_writes(),
             needs_lock: false,
             may_be_applied: false,
             length,
@@ -234,11 +235,8 @@ impl FileSystem {
         let state = inode.lock_state();
         let guards = CommitGuards {
             locks,
-            _name_reservation: state.creation.as_ref().and_then(|it| it.reservation.clone()),
-            _directory_reservation: state
-                .draft
-                .as_ref()
-                .and_then(|it| it.directory_reservation.clone()),
+            _name_reservation: state.creation().and_then(|it| it.reservation.clone()),
+            _directory_reservation: state.draft().and_then(|it| it.directory_reservation.clone()),
         };
         (description, guards)
     }

@@ -1,11 +1,8 @@
 //! Reads. Each one fills the kernel's page cache, so none pins the memory of its caller.
-//!
-//! Before a `read` uses that cache, the kernel asks for the attributes and names the handle. Mappings,
-//! `sendfile` and `splice` ask only for missing pages.
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use fuser::Errno;
@@ -15,45 +12,19 @@ use heronfs_proto::BootTime;
 use super::page_cache::get_lease_expiry;
 use super::versions::AppendPolicy;
 use super::{Descriptor, FileSystem};
-use crate::draft::DraftKind;
 use crate::errno::{Result, translate_error};
-use crate::inode::{Inode, PageAccess};
+use crate::inode::Inode;
+use crate::inode_state::{OvertakenWrite, PageSource, Truncation};
 
-/// After a failed read-ahead, the kernel asks for its first page again within this time.
-const REPEAT_DELAY: Duration = Duration::from_secs(1);
-/// The timeout of that request, because the first one has just had the whole timeout.
+/// The timeout of the request that repeats a failed read-ahead, which has just had the whole timeout.
 const REPEAT_TIMEOUT: Duration = Duration::from_secs(2);
-/// The kernel serves `read` from its page cache for this long without a request, which the lease's margin covers.
-const ATTRIBUTE_TIMEOUT: Duration = Duration::from_millis(50);
+/// A page read waits this long for outdated descriptors to be locked or closed.
+const WITHHELD_PAGE_TIMEOUT: Duration = Duration::from_secs(1);
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 impl FileSystem {
-    /// Serves the `getattr` that precedes a `read` by `thread_id`. `validation` is the result for the
-    /// inode's version. Returns how long the kernel may serve reads without another one.
-    pub(super) async fn admit_read(
-        &self,
-        inode: &Arc<Inode>,
-        handle_id: u64,
-        thread_id: u32,
-        validation: Result<()>,
-    ) -> Result<Duration> {
-        let result = async {
-            validation?;
-            self.validate_lock_for_read(inode).await?;
-            let mut state = inode.lock_state();
-            let handle = state.get_reading_handle(handle_id)?;
-            (handle.has_accessed, handle.page_access) = (true, PageAccess::Checked);
-            state.kernel_cache.page_readers.insert_thread(thread_id);
-            state.kernel_cache.reading_threads.insert_thread(thread_id);
-            let is_stable =
-                state.has_stable_attributes() && !state.kernel_cache.has_pending_update();
-            Ok(if is_stable { ATTRIBUTE_TIMEOUT } else { Duration::ZERO })
-        };
-        let descriptor = Descriptor { inode_number: inode.number, handle_id };
-        result.await.map_err(|errno| self.translate_read_error(descriptor, errno))
-    }
-
     /// SQLite reports `EIO` from a read of its database or journal as corruption.
-    fn translate_read_error(&self, descriptor: Descriptor, errno: Errno) -> Errno {
+    pub(super) fn translate_read_error(&self, descriptor: Descriptor, errno: Errno) -> Errno {
         if errno == Errno::EIO && self.is_locked_read(descriptor) { Errno::ESTALE } else { errno }
     }
 
@@ -65,93 +36,99 @@ impl FileSystem {
         thread_id: u32,
     ) -> Result<Vec<Bytes>> {
         let (inode, handle_id) = (self.get_inode(descriptor.inode_number)?, descriptor.handle_id);
-        let is_repeated = |(failed, time): &mut (Range<u64>, BootTime)| {
-            failed.contains(&range.start) && BootTime::now() - *time < REPEAT_DELAY
-        };
-        let failed_read =
-            inode.lock_state().get_reading_handle(handle_id)?.failed_read.take_if(is_repeated);
+        let is_repeated = inode.lock_state().take_failed_read(handle_id, range.start)?;
         let (file_system, read_inode, read_range) = (self.clone(), inode.clone(), range.clone());
         let read = async move {
-            file_system.read_pages(read_inode, handle_id, read_range, thread_id).await
+            file_system.read_pages(&read_inode, handle_id, read_range, thread_id).await
         };
-        let result = match failed_read {
+        let result = match is_repeated {
             // A task, because the read can have started a commit.
-            Some(_) => match tokio::time::timeout(REPEAT_TIMEOUT, tokio::spawn(read)).await {
+            true => match tokio::time::timeout(REPEAT_TIMEOUT, tokio::spawn(read)).await {
                 Ok(Ok(result)) => result,
                 _ => Err(Errno::EIO),
             },
-            None => read.await.inspect_err(|&errno| {
-                if let (Errno::EIO, Ok(handle)) = (errno, inode.lock_state().get_handle(handle_id))
-                {
-                    handle.failed_read = Some((range, BootTime::now()));
-                }
-            }),
+            false => read.await,
         };
+        if !is_repeated && result == Err(Errno::EIO) {
+            inode.lock_state().record_failed_read(handle_id, range);
+        }
         result.map_err(|errno| self.translate_read_error(descriptor, errno))
     }
 
     async fn read_pages(
-        self: &Arc<Self>,
-        inode: Arc<Inode>,
+        &self,
+        inode: &Arc<Inode>,
         handle_id: u64,
         range: Range<u64>,
         thread_id: u32,
     ) -> Result<Vec<Bytes>> {
-        let raise_signals = {
-            let mut state = inode.lock_state();
-            let handle = state.get_reading_handle(handle_id)?;
-            handle.has_accessed = true;
-            handle.page_access = handle.page_access.max(PageAccess::Unchecked);
-            state.kernel_cache.record_page_read(&range, thread_id)
-        };
+        let raise_signals = inode.lock_state().start_page_read(handle_id, &range, thread_id)?;
         if let Some(signals) = raise_signals {
             signals.page_read.cancel();
             signals.length_raised.cancelled().await;
         }
-        self.confirm_kernel_length(&inode).await?;
+        self.confirm_kernel_length(inode).await?;
+        let mut withheld_since = None;
         // An attempt has no result if the inode's version or draft changes under it.
-        let (pieces, expiry) = loop {
-            inode.lock_state().get_reading_handle(handle_id)?;
-            self.wait_for_outdated_readers(&inode).await?;
-            let file = self.validate_version_with(&inode, AppendPolicy::Defer).await?;
-            self.validate_lock_for_read(&inode).await?;
-            let has_draft = inode.lock_state().draft.is_some();
-            let pieces = match &file {
-                Some(file) if !has_draft => read_version(&inode, handle_id, file, &range).await?,
-                file => Box::pin(read_draft(&inode, handle_id, file, &range)).await?,
-            };
-            let is_exposed = inode.lock_state().has_outdated_page_reader();
-            if let Some(pieces) = pieces.filter(|_| !is_exposed) {
-                break (pieces, get_lease_expiry(file.as_ref()));
+        loop {
+            if inode.lock_state().find_page_source(handle_id)? == PageSource::Withheld {
+                if withheld_since.get_or_insert_with(Instant::now).elapsed() > WITHHELD_PAGE_TIMEOUT
+                {
+                    return Err(Errno::ESTALE);
+                }
+                tokio::time::sleep(POLL_INTERVAL).await;
+                continue;
             }
-        };
-        let end = range.start + pieces.iter().map(|piece| piece.len() as u64).sum::<u64>();
-        if end < range.end {
-            check_padding(&inode, end, thread_id).await?;
+            let file = self.validate_version_with(inode, AppendPolicy::Defer).await?;
+            self.validate_lock_for_read(inode).await?;
+            let source = inode.lock_state().find_page_source(handle_id)?;
+            let pieces = match (source, &file) {
+                (PageSource::Version(version), Some(file)) if version == file.entry().version => {
+                    read_version(inode, handle_id, file, &range).await?
+                }
+                _ => Box::pin(read_draft(inode, handle_id, file.as_ref(), &range)).await?,
+            };
+            let Some(pieces) = pieces else { continue };
+            let end = range.start + pieces.iter().map(|piece| piece.len() as u64).sum::<u64>();
+            if end < range.end {
+                self.wait_for_truncation(inode, thread_id).await?;
+            }
+            let bytes = (pieces.first().map_or(&[][..], |piece| piece), end);
+            if inode.lock_state().finish_page_read(
+                &range,
+                bytes,
+                get_lease_expiry(file.as_ref()),
+            )? {
+                return Ok(pieces);
+            }
         }
-        let mut state = inode.lock_state();
-        state.pages.served_bytes += range.end - range.start;
-        self.extend_page_lease(&inode, &mut state, expiry);
-        Ok(pieces)
     }
-}
 
-/// Precedes the reply to a page read by `thread_id` whose bytes end at `end`. The kernel fills the rest
-/// with zeros, and shows those that are within its own length.
-async fn check_padding(inode: &Inode, end: u64, thread_id: u32) -> Result<()> {
-    let (excess_range, truncation) = {
-        let state = inode.lock_state();
-        (state.get_excess_range(), state.kernel_cache.truncation)
-    };
-    if excess_range.is_some_and(|excess_range| end < excess_range.end) {
-        return Err(Errno::ESTALE);
+    /// Precedes a reply to `thread_id` that the kernel pads with zeros, which must be beyond its length.
+    async fn wait_for_truncation(&self, inode: &Inode, thread_id: u32) -> Result<()> {
+        let get_truncation = || inode.lock_state().kernel_cache().truncation;
+        let is_unapplied = |it: Truncation| {
+            it.may_be_unapplied(BootTime::now(), || {
+                self.processes.is_waiting_for_processor(it.caller)
+            })
+        };
+        // The kernel's length can still be the old end of a write that the truncation has overtaken.
+        let may_be_undone = |it: Truncation| match it.overtaken_write {
+            OvertakenWrite::None => false,
+            OvertakenWrite::Pending => true,
+            OvertakenWrite::Answered => is_unapplied(it),
+        };
+        let Some(truncation) = get_truncation() else { return Ok(()) };
+        // If its own thread sends another request, that has applied the reply.
+        if !may_be_undone(truncation)
+            && (thread_id == 0 || thread_id != truncation.caller.thread_id)
+        {
+            while is_unapplied(truncation) {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        }
+        if get_truncation().is_some_and(may_be_undone) { Err(Errno::ESTALE) } else { Ok(()) }
     }
-    let Some(truncation) = truncation else { return Ok(()) };
-    if !truncation.may_be_undone() && !truncation.is_caller(thread_id) {
-        truncation.wait_for_kernel().await;
-    }
-    let truncation = inode.lock_state().kernel_cache.truncation;
-    if truncation.is_some_and(|it| it.may_be_undone()) { Err(Errno::ESTALE) } else { Ok(()) }
 }
 
 async fn read_version(
@@ -160,18 +137,10 @@ async fn read_version(
     file: &File,
     range: &Range<u64>,
 ) -> Result<Option<Vec<Bytes>>> {
-    let reader = {
-        let mut state = inode.lock_state();
-        if state.entry.version != file.entry().version {
-            return Ok(None);
-        }
-        let reader = &mut state.get_reading_handle(handle_id)?.reader;
-        reader.take_if(|reader| reader.entry().version != file.entry().version);
-        reader.get_or_insert_with(|| file.duplicate()).clone()
-    };
+    let reader = inode.lock_state().select_reader(handle_id, Some(file)).ok_or(Errno::EBADF)?;
     match reader.read_pieces_at(range.start, (range.end - range.start) as usize).await {
         Err(Error::Stale { .. }) => {
-            inode.lock_state().get_handle(handle_id)?.reader = None;
+            inode.lock_state().select_reader(handle_id, None);
             Ok(None)
         }
         result => result.map(Some).map_err(translate_error),
@@ -182,27 +151,21 @@ async fn read_version(
 async fn read_draft(
     inode: &Arc<Inode>,
     handle_id: u64,
-    base: &Option<File>,
+    base: Option<&File>,
     range: &Range<u64>,
 ) -> Result<Option<Vec<Bytes>>> {
     let mut locked = inode.lock_content().await;
-    let end = {
+    let range = {
         let mut state = locked.lock_state();
-        state.get_reading_handle(handle_id)?;
-        if state.draft.is_none() || (base.is_none() && !state.is_local()) {
+        let has_base = base.is_some() || state.is_local();
+        if state.find_page_source(handle_id)? != PageSource::Draft || !has_base {
             return Ok(None);
         }
-        let end = range.end.min(state.get_length()).max(range.start);
-        let is_append = state.get_draft_kind() == Some(DraftKind::Append);
-        if range.start < end && (!is_append || end > state.entry.size) {
-            // Every readable handle can reach a cached page.
-            state.handles.values_mut().for_each(|it| it.has_read_draft |= it.is_readable);
-        }
-        end
+        state.start_draft_read(range)
     };
     let content = locked.content.as_mut().expect("a draft has content");
-    base.iter().for_each(|file| content.offer_base_file(file.clone()));
-    let result = content.read_range_with(range.start..end, base.as_ref()).await;
+    base.into_iter().for_each(|file| content.offer_base_file(file.clone()));
+    let result = content.read_range_with(range, base).await;
     drop(locked);
     // The lease may have ended during the read.
     if let Some(file) = base {

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use super::FileSystem;
 use crate::errno::Result;
 use crate::inode::Inode;
-use crate::processes::get_session_id;
+
 use crate::queue::description::DraftDescription;
 
 /// A change that comes later than this after a failure is not that job's.
@@ -86,10 +86,10 @@ impl FileSystem {
         }
         let (inode, path) =
             (self.get_inode(inode_number)?, self.lock_inodes().describe_path(inode_number));
-        let is_directory = inode.lock_state().entry.is_directory();
+        let is_directory = inode.lock_state().entry().is_directory();
         let directory = if is_directory { &path } else { get_parent_path(&path) };
         let (now, caller_session_id, mut result) =
-            (BootTime::now(), get_session_id(thread_id), Ok(()));
+            (BootTime::now(), self.processes.find_session_id(thread_id), Ok(()));
         self.unreported_failures.0.lock().retain_mut(|failure| {
             let is_recent = now - failure.time < FAILURE_REPORT_PERIOD;
             if !is_recent || failure.volume != inode.volume {

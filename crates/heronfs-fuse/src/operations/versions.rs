@@ -8,11 +8,10 @@ use heronfs_client::{Entry, Error, ErrorKind, File, OpenOptions, RemotePath};
 use heronfs_proto::BootTime;
 
 use super::FileSystem;
-use crate::draft::DraftKind;
 use crate::draft_content::open_version;
 use crate::errno::{Result, translate_error, translate_node_error};
-use crate::inode::{Inode, InodeState, LockedInode};
-use crate::kernel_cache::ALL_PAGES;
+use crate::inode::{Inode, LockedInode};
+use crate::inode_state::{Following, InodeState, Link, VersionFile};
 
 /// A write does not need the index, so it waits at most this long for a newer base.
 const BASE_REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
@@ -23,15 +22,6 @@ pub(super) enum AppendPolicy {
     Wait,
     /// The inode keeps its version, because that call can be waiting for the request.
     Defer,
-}
-
-/// Returns whether following `entry` takes a commit that must wait for the end of an append.
-fn must_wait_to_follow(state: &InodeState, entry: &Entry) -> bool {
-    state.has_unfinished_append()
-        && state.get_draft_kind() == Some(DraftKind::Append)
-        && !state.is_detached
-        && state.is_extended_by(entry)
-        && !state.is_identical_to(entry)
 }
 
 impl FileSystem {
@@ -54,18 +44,17 @@ impl FileSystem {
             Box::pin(self.refresh_creation(inode, policy)).await?;
         }
         loop {
-            let (file, is_held) = {
-                let state = inode.lock_state();
-                if state.is_local() {
-                    return Ok(None);
-                }
-                (state.file.clone(), state.is_held)
+            let file = match inode.lock_state() {
+                state if state.is_local() => return Ok(None),
+                state => state.file().cloned(),
             };
             if let Some(file) = file {
-                match file.check_current().await {
-                    Ok(()) => return Ok(Some(file)),
-                    Err(Error::Stale { .. }) if !is_held => {}
-                    Err(error) => return Err(translate_error(error)),
+                match (file.as_file().check_current().await, file) {
+                    (Ok(()), VersionFile::Leased(file) | VersionFile::Held(file)) => {
+                        return Ok(Some(file));
+                    }
+                    (Err(Error::Stale { .. }), VersionFile::Leased(_)) => {}
+                    (Err(error), _) => return Err(translate_error(error)),
                 }
             }
             // Boxed, so that the future of a read with a live lease is small.
@@ -87,11 +76,11 @@ impl FileSystem {
         match self.client.stat(&inode.get_path()).await {
             Ok(entry) if policy == AppendPolicy::Defer => {
                 let mut locked = inode.lock_content().await;
-                if must_wait_to_follow(&locked.lock_state(), &entry) {
+                if locked.lock_state().must_wait_to_follow(&entry) {
                     self.start_validation(inode);
                     return Ok(());
                 }
-                if locked.lock_state().creation.is_some() {
+                if locked.lock_state().creation().is_some() {
                     self.follow_version(&mut locked, &entry, requested_at).await;
                 }
             }
@@ -99,10 +88,7 @@ impl FileSystem {
             Err(error) if error.kind() == ErrorKind::NotFound => {}
             Err(error) => return Err(translate_error(error)),
         }
-        let mut state = inode.lock_state();
-        if state.creation.is_some() {
-            state.validated_at = state.validated_at.max(requested_at);
-        }
+        inode.lock_state().validate_creation(requested_at);
         Ok(())
     }
 
@@ -122,7 +108,7 @@ impl FileSystem {
         path: &RemotePath,
         policy: AppendPolicy,
     ) -> Result<Option<File>> {
-        let (requested_at, size) = (BootTime::now(), inode.lock_state().entry.size);
+        let (requested_at, size) = (BootTime::now(), inode.lock_state().entry().size);
         let prefetched = OpenOptions { version: None, range: 0..size };
         let opening = self.client.open(path, OpenOptions::default());
         let result = self.client.prefetch_during(path, prefetched, opening).await;
@@ -132,18 +118,17 @@ impl FileSystem {
             }
             _ => inode.lock_content().await,
         };
-        if locked.lock_state().is_unlinked {
+        if locked.lock_state().is_unlinked() {
             let file = self.hold_version(inode).await?;
-            Self::mark_unlinked(&locked, file);
+            locked.lock_state().mark_unlinked(file);
             return Ok(None);
         }
         let file = result.map_err(translate_node_error)?;
-        let is_same_node = file.entry().node_id() == locked.lock_state().entry.node_id();
+        let is_same_node = file.entry().node_id() == locked.lock_state().entry().node_id();
         if is_same_node && self.is_draft_later(inode, file.entry()).await {
             return Ok(None);
         }
-        if policy == AppendPolicy::Defer && must_wait_to_follow(&locked.lock_state(), file.entry())
-        {
+        if policy == AppendPolicy::Defer && locked.lock_state().must_wait_to_follow(file.entry()) {
             self.start_validation(inode);
             return Ok(Some(file));
         }
@@ -166,7 +151,7 @@ impl FileSystem {
         entry: &Entry,
     ) -> LockedInode<'a> {
         let locked = inode.lock_content().await;
-        if !must_wait_to_follow(&locked.lock_state(), entry) {
+        if !locked.lock_state().must_wait_to_follow(entry) {
             return locked;
         }
         drop(locked);
@@ -176,13 +161,7 @@ impl FileSystem {
     /// Opens the known version, which has been replaced since the lookup of the present `open`. The
     /// kernel repeats that call only once, which does not suffice for a file that changes often.
     pub(super) async fn open_known_version(&self, inode: &Inode) -> Result<()> {
-        let (version, validated_at) = {
-            let state = inode.lock_state();
-            if state.draft.is_some() || !state.can_be_looked_up() {
-                return Err(Errno::ESTALE);
-            }
-            (state.entry.version, state.validated_at)
-        };
+        let (version, validated_at) = inode.lock_state().get_validated_version()?;
         let file = open_version(&self.client, &inode.volume, version).await;
         let file = file.map_err(translate_node_error)?;
         file.backdate_lease(validated_at);
@@ -195,7 +174,7 @@ impl FileSystem {
     pub(super) async fn refresh_base(&self, inode: &Arc<Inode>, end: u64) {
         let is_due = {
             let state = inode.lock_state();
-            state.draft.is_none() && end <= state.entry.size && !state.is_recently_validated()
+            state.draft().is_none() && end <= state.entry().size && !state.is_recently_validated()
         };
         if is_due {
             let (client, requested_at) =
@@ -210,25 +189,16 @@ impl FileSystem {
     pub(super) async fn hold_version(&self, inode: &Inode) -> Result<Option<File>> {
         let (file, version) = {
             let state = inode.lock_state();
-            if state.is_local() || state.is_held {
+            if state.is_local() || matches!(state.file(), Some(VersionFile::Held(_))) {
                 return Ok(None);
             }
-            (state.file.clone(), state.entry.version)
+            (state.file().map(|it| it.as_file().clone()), state.entry().version)
         };
         let file = match file {
             Some(file) => Ok(file),
             None => open_version(&self.client, &inode.volume, version).await,
         };
         file.map_err(translate_node_error)?.hold().await.map(Some).map_err(translate_node_error)
-    }
-
-    /// Records that this mount has taken the inode's name. `held_file` is from [`Self::hold_version`].
-    pub(super) fn mark_unlinked(locked: &LockedInode<'_>, held_file: Option<File>) {
-        let mut state = locked.lock_state();
-        state.is_unlinked = true;
-        if held_file.is_some() {
-            (state.file, state.is_held) = (held_file, true);
-        }
     }
 
     /// Lets the new file `inode` continue from `entry`, which has appeared under its name, if it can.
@@ -239,7 +209,7 @@ impl FileSystem {
         requested_at: BootTime,
     ) {
         let mut locked = self.lock_content_to_follow(inode, entry).await;
-        if locked.lock_state().creation.is_some() {
+        if locked.lock_state().creation().is_some() {
             self.follow_version(&mut locked, entry, requested_at).await;
         }
     }
@@ -252,57 +222,55 @@ impl FileSystem {
         entry: &Entry,
         requested_at: BootTime,
     ) -> bool {
+        self.attempt_following(locked, |state| state.follow_version(entry, requested_at)).await
+    }
+
+    /// Repeats `attempt` after each commit that it needs, and returns whether it has succeeded.
+    pub(super) async fn attempt_following(
+        &self,
+        locked: &mut LockedInode<'_>,
+        attempt: impl Fn(&mut InodeState) -> Following,
+    ) -> bool {
         loop {
-            let conflicting_draft = {
-                let mut state = locked.lock_state();
-                if state.merge_known_version(entry, requested_at) {
-                    return !state.is_detached;
-                }
-                if state.is_detached
-                    || !state.is_extended_by(entry)
-                    || must_wait_to_follow(&state, entry)
-                {
-                    return false;
-                }
-                state.get_draft_kind().filter(|_| !state.is_identical_to(entry))
-            };
-            match conflicting_draft {
-                None => {
-                    locked.lock_state().record_remote_version(entry);
-                    self.set_version(locked, entry.clone(), requested_at);
-                }
+            match self.change_inode(locked, &attempt) {
                 // The writers report a failure. Either way the draft is gone.
-                Some(DraftKind::Append) => _ = self.commit_draft_implicitly(locked).await,
-                Some(_) => return false,
+                Following::AfterCommit => _ = self.commit_draft_implicitly(locked).await,
+                following => return following == Following::Done,
             }
         }
     }
 
-    /// Makes `entry` the inode's version, and the base of its draft.
-    pub(super) fn set_version(
+    /// Runs `transition`, which can change the version or end the draft. The draft's bytes and the
+    /// inode table follow in the same step.
+    pub(super) fn change_inode<T>(
         &self,
         locked: &mut LockedInode<'_>,
-        entry: Entry,
-        validated_at: BootTime,
-    ) {
-        let mut inodes = self.lock_inodes();
-        let mut state = locked.lock_state();
-        if let Some(content) = locked.content.as_mut() {
-            content.replace_base(state.entry.version, &entry);
+        transition: impl FnOnce(&mut InodeState) -> T,
+    ) -> T {
+        let (inode, mut inodes) = (locked.inode, self.lock_inodes());
+        let mut state = inode.lock_state();
+        let (version, location) =
+            (state.entry().version, state.creation().map(|it| it.location.clone()));
+        let output = transition(&mut state);
+        let entry = (state.entry().version != version).then(|| state.entry().clone());
+        let (has_draft, is_detached) = (state.draft().is_some(), state.link() == Link::Detached);
+        drop(state);
+        if let Some(location) = location.filter(|_| entry.is_some() || is_detached) {
+            inodes.remove_new_file(inode, &location);
+            if entry.is_none() {
+                inodes.remove_name(inode.number);
+            }
         }
-        if let Some(creation) = state.creation.take() {
-            inodes.remove_new_file(locked.inode, &creation.location);
+        match &entry {
+            Some(entry) if is_detached => inodes.detach_node(inode, entry.node_id()),
+            Some(entry) => inodes.assign_node(inode, entry),
+            None => {}
         }
-        match state.is_detached {
-            true => inodes.detach_node(locked.inode, entry.node_id()),
-            false => inodes.assign_node(locked.inode, &entry),
+        drop(inodes);
+        locked.content.take_if(|_| !has_draft);
+        if let Some((content, entry)) = locked.content.as_mut().zip(entry) {
+            content.replace_base(version, &entry);
         }
-        // The bytes of a draft are the same in the new version.
-        if state.draft.is_none() {
-            let start = if entry.extends(&state.entry) { state.entry.size } else { 0 };
-            let end = if start > 0 { entry.size } else { ALL_PAGES.end };
-            state.record_external_change(start..end);
-        }
-        state.set_entry(entry, validated_at);
+        output
     }
 }

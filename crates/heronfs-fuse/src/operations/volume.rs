@@ -3,19 +3,17 @@
 use std::time::Duration;
 
 use fuser::Errno;
-use heronfs_client::{Client, Error, Name};
+use heronfs_client::{Error, Name};
 use heronfs_proto::index::{IndexError, Query, Reply, VolumeInfo};
-use heronfs_proto::{Access, BootTime, Role};
+use heronfs_proto::{Access, Role};
 
 use super::FileSystem;
-use crate::draft::DraftKind;
 use crate::errno::{Result, translate_error};
 use crate::inode::Inode;
+use crate::inode_state::DraftKind;
 use crate::inode_table::ROOT_INODE;
 use crate::replies::Capacity;
 
-/// How long the usage of a volume, the access to it and the free space are reused.
-const VOLUME_INFO_LIFETIME: Duration = Duration::from_secs(2);
 /// A write does not need the index, so it waits at most this long for each answer about the quota.
 const QUOTA_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 /// `df` visits every mount, so it waits at most this long for an estimate of the free space.
@@ -23,7 +21,8 @@ const FREE_SPACE_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl FileSystem {
     pub(crate) async fn get_capacity(&self, inode_number: u64) -> Result<Capacity> {
-        let free_bytes = Box::pin(self.estimate_free_bytes()).await;
+        let client = self.client.with_timeout(self.client.timeout().min(FREE_SPACE_TIMEOUT));
+        let free_bytes = Box::pin(client.lease_free_bytes()).await;
         if inode_number == ROOT_INODE {
             return Ok(Capacity { used_bytes: 0, free_bytes, entry_count: 0 });
         }
@@ -35,18 +34,6 @@ impl FileSystem {
             free_bytes: free_bytes.min(quota_bytes.unwrap_or(u64::MAX).saturating_sub(used_bytes)),
             entry_count: usage.file_count + usage.directory_count,
         })
-    }
-
-    /// Returns the previous estimate, or 0, if no peer answers.
-    async fn estimate_free_bytes(&self) -> u64 {
-        let (previous_bytes, expiry) = *self.free_space.lock();
-        if BootTime::now() < expiry {
-            return previous_bytes;
-        }
-        let client = self.client.with_timeout(self.client.timeout().min(FREE_SPACE_TIMEOUT));
-        let free_bytes = client.estimate_free_bytes().await.unwrap_or(previous_bytes);
-        *self.free_space.lock() = (free_bytes, BootTime::now() + VOLUME_INFO_LIFETIME);
-        free_bytes
     }
 
     /// Lets an open for writing fail at once, and not at the close. The index has the last word.
@@ -64,13 +51,13 @@ impl FileSystem {
     pub(super) async fn check_quota(&self, inode: &Inode) -> Result<(), Error> {
         let (draft_bytes, is_first_check, replaced_bytes) = {
             let state = inode.lock_state();
-            match state.draft.as_ref().filter(|_| !state.is_unlinked) {
+            match state.linked_draft() {
                 Some(it) if it.spooled_bytes > it.admitted_bytes => {
                     let is_append = it.kind == DraftKind::Append;
                     (
                         it.spooled_bytes,
                         it.admitted_bytes == 0,
-                        if is_append { 0 } else { state.entry.size },
+                        if is_append { 0 } else { state.entry().size },
                     )
                 }
                 _ => return Ok(()),
@@ -78,7 +65,7 @@ impl FileSystem {
         };
         let client = self.client.with_timeout(self.client.timeout().min(QUOTA_CHECK_TIMEOUT));
         let is_reusable = |info: &VolumeInfo| info.quota_bytes.is_none();
-        let info = Box::pin(self.fetch_volume_info(&client, &inode.volume, is_reusable)).await;
+        let info = Box::pin(client.lease_volume_info(&inode.volume, is_reusable)).await;
         let mut admitted_bytes = u64::MAX;
         if let Ok(info @ VolumeInfo { quota_bytes: Some(quota_bytes), .. }) = &info {
             // Later on, the reservations include that of this draft's own upload.
@@ -110,32 +97,11 @@ impl FileSystem {
                 .into());
             }
         }
-        if let Some(draft) = &mut inode.lock_state().draft {
-            draft.admitted_bytes = admitted_bytes;
-        }
+        inode.lock_state().admit_bytes(admitted_bytes);
         Ok(())
     }
 
     async fn get_volume_info(&self, volume: &Name) -> Result<VolumeInfo> {
-        self.fetch_volume_info(&self.client, volume, |_| true).await.map_err(translate_error)
-    }
-
-    /// Returns a recent answer if it `is_reusable`, and otherwise asks the index through `client`.
-    async fn fetch_volume_info(
-        &self,
-        client: &Client,
-        volume: &Name,
-        is_reusable: impl Fn(&VolumeInfo) -> bool,
-    ) -> Result<VolumeInfo, Error> {
-        let requested_at = BootTime::now();
-        if let Some((fetched_at, info)) = self.volumes.lock().get(volume)
-            && requested_at - *fetched_at < VOLUME_INFO_LIFETIME
-            && is_reusable(info)
-        {
-            return Ok(info.clone());
-        }
-        let info = client.get_volume_info(volume).await?;
-        self.volumes.lock().insert(volume.clone(), (requested_at, info.clone()));
-        Ok(info)
+        self.client.lease_volume_info(volume, |_| true).await.map_err(translate_error)
     }
 }

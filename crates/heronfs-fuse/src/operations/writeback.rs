@@ -17,8 +17,8 @@ use tokio::sync::oneshot;
 use super::{Descriptor, FileSystem, RequestedName};
 use crate::errno::Result;
 use crate::inode::Inode;
+use crate::inode_state::ALL_PAGES;
 use crate::inode_table::ROOT_INODE;
-use crate::kernel_cache::ALL_PAGES;
 use crate::replies::{InodeAttributes, OpenedFile};
 use crate::watchdog::Task;
 
@@ -79,7 +79,7 @@ impl FileSystem {
     /// Waits for the writebacks of `inode` that the daemon has read.
     pub(super) async fn wait_for_writebacks(&self, inode: &Inode) {
         self.session_threads.wait_for_earlier_requests().await;
-        while inode.lock_state().kernel_cache.writeback_count > 0 {
+        while inode.lock_state().kernel_cache().writeback_count > 0 {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }

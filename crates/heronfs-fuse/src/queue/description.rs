@@ -9,7 +9,7 @@ use heronfs_proto::VolumeId;
 use heronfs_proto::index::{ReservationId, UnixTime};
 use serde::{Deserialize, Serialize};
 
-use crate::draft::DraftKind;
+use crate::inode_state::DraftKind;
 
 /// What the draft expects at its target.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

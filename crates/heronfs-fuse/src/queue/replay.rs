@@ -9,8 +9,8 @@ use heronfs_client::{
 use heronfs_proto::index::IndexError;
 
 use super::description::{DraftDescription, Expectation};
-use crate::draft::DraftKind;
 use crate::draft_content::DraftContent;
+use crate::inode_state::DraftKind;
 
 /// Commits `content`. Returns `None` if the draft only created or truncated a file that another client
 /// has written since.

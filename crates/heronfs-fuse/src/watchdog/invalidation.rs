@@ -5,7 +5,7 @@
 //! notification therefore has a thread, and one that is slow is repeated on parts of its range.
 
 use std::collections::HashMap;
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, Read, Write};
 use std::ops::Range;
 use std::os::fd::AsRawFd;
@@ -16,7 +16,8 @@ use bytes::{Buf, BufMut};
 use rustix::io::{Errno, ioctl_fionbio};
 
 use crate::adapter::MAX_WRITE_BYTES;
-use crate::kernel_cache::{ALL_PAGES, PAGE_BYTES};
+use crate::inode_state::{ALL_PAGES, PAGE_BYTES};
+use crate::processes::OwnThread;
 
 const FUSE_NOTIFY_INVAL_INODE: i32 = 2;
 const FUSE_NOTIFY_INVAL_ENTRY: i32 = 3;
@@ -88,17 +89,17 @@ impl Invalidator {
     fn run_until_blocked(&self, notify: impl FnOnce(&Self) + Clone + Send + 'static) -> bool {
         let (sender, reports) = mpsc::channel();
         self.spawn_thread(move |invalidator| {
-            let _ = sender.send(Some(read_own_thread_id()));
+            let _ = sender.send(Some(OwnThread::from_current()));
             notify(&invalidator);
             let _ = sender.send(None);
         });
-        let Ok(Some(thread_id)) = reports.recv() else { return false };
+        let Ok(Some(thread)) = reports.recv() else { return false };
         let mut blocked_count = 0;
         while blocked_count < 2 {
             if reports.recv_timeout(RETRY_DELAY).is_ok() {
                 return true;
             }
-            blocked_count = if is_blocked(thread_id) { blocked_count + 1 } else { 0 };
+            blocked_count = if thread.is_blocked_in_write() { blocked_count + 1 } else { 0 };
         }
         false
     }
@@ -125,25 +126,31 @@ impl Invalidator {
     /// that only lacks a core is awaited, so the number of threads depends on that of locked pages.
     fn drop_ranges(&self, inode_number: u64, ranges: Vec<Range<u64>>) -> Vec<Range<u64>> {
         let (sender, reports) = mpsc::channel();
-        let mut thread_ids = HashMap::<_, _>::from_iter(ranges.iter().map(|it| (it.clone(), None)));
+        let mut threads = HashMap::<_, _>::from_iter(ranges.iter().map(|it| (it.clone(), None)));
         for range in ranges {
             let sender = sender.clone();
             // A thread reports its ID before its notification, and `None` after it.
             self.spawn_thread(move |invalidator| {
-                let _ = sender.send((range.clone(), Some(read_own_thread_id())));
+                let _ = sender.send((range.clone(), Some(OwnThread::from_current())));
                 invalidator.drop_range(inode_number, &range);
                 let _ = sender.send((range, None));
             });
         }
-        while !thread_ids.is_empty() {
+        while !threads.is_empty() {
             match reports.recv_timeout(SPLIT_DELAY) {
-                Ok((range, None)) => _ = thread_ids.remove(&range),
-                Ok((range, thread_id)) => _ = thread_ids.insert(range, thread_id),
-                Err(_) if thread_ids.values().all(|id| id.is_some_and(is_blocked)) => break,
+                Ok((range, None)) => _ = threads.remove(&range),
+                Ok((range, thread)) => _ = threads.insert(range, thread),
+                Err(_)
+                    if threads
+                        .values()
+                        .all(|it| it.is_some_and(OwnThread::is_blocked_in_write)) =>
+                {
+                    break;
+                }
                 Err(_) => {}
             }
         }
-        thread_ids.into_keys().collect()
+        threads.into_keys().collect()
     }
 
     /// After the daemon's exit, fails the kernel's requests until no thread waits for one. Such a
@@ -194,22 +201,6 @@ fn encode_message(code: i32, request_id: u64, body: &[u8]) -> Vec<u8> {
     message.put_u64_ne(request_id);
     message.put_slice(body);
     message
-}
-
-/// Returns the ID of this thread in `/proc`, which can belong to an outer PID namespace, or else 0.
-fn read_own_thread_id() -> i32 {
-    let link = fs::read_link("/proc/thread-self").unwrap_or_default();
-    link.file_name().and_then(|name| name.to_str()?.parse().ok()).unwrap_or(0)
-}
-
-/// Returns whether `thread_id` sleeps in its notification, or `/proc` cannot tell. Before that it can
-/// sleep too, in an allocation or a page fault. A process needs no right to inspect its own threads.
-fn is_blocked(thread_id: i32) -> bool {
-    let Ok(call) = fs::read_to_string(format!("/proc/self/task/{thread_id}/syscall")) else {
-        return true;
-    };
-    let number = call.split(' ').next().and_then(|number| number.parse().ok());
-    matches!(number, Some(libc::SYS_write | libc::SYS_writev))
 }
 
 /// Returns the parts of `range`, or none if it is one page.

@@ -35,10 +35,8 @@ pub(crate) enum Task {
     RaiseLength { inode_number: u64, length: u64 },
     /// Succeeds if `RaiseLength` has that effect on the empty file `path`, which is `inode_number`.
     ProbeRaiseLength { inode_number: u64, path: OsString },
-    /// Makes the kernel fetch the attributes of an inode that `process_id` has open.
-    RefreshAttributes { inode_number: u64, process_id: u32 },
     /// Makes the kernel fetch the attributes of the file `path`.
-    RefreshFileAttributes { path: OsString },
+    RefreshAttributes { path: OsString },
     /// Makes the kernel look up each name of `path`, a directory of the mount.
     LookUpDirectory { path: OsString },
     /// Makes the kernel send the modified pages of the file `path`, and keep them.

@@ -10,7 +10,7 @@ mod process;
 
 use std::collections::HashMap;
 use std::ffi::OsString;
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, Read, Write};
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
@@ -21,12 +21,12 @@ use parking_lot::Mutex;
 pub use process::run_watchdog;
 use rustix::ioctl::{Opcode, Setter, ioctl, opcode};
 use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
-use rustix::process::{Pid, PidfdFlags, pidfd_open};
+
 use tokio::process::{Child, Command};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
-use crate::processes::{parse_field, read_process_id, read_thread_state};
+use crate::processes::OwnThread;
 
 const FUSE_DEV_IOC_CLONE: Opcode = opcode::read::<u32>(229, 0);
 const GENERATION_VARIABLE: &str = "WATCHDOG_GENERATION";
@@ -78,10 +78,10 @@ impl Watchdog {
         command.spawn().inspect(|child| *process_id = child.id())
     }
 
-    /// Returns whether `thread_id` is the watchdog's. The daemon also has other children: the jobs of a
+    /// Returns whether `process_id` is the watchdog's. The daemon also has other children: the jobs of a
     /// shell that has called `exec`, and as process 1 every orphan.
-    pub(crate) fn has_thread(&self, thread_id: u32) -> bool {
-        read_process_id(thread_id).is_some_and(|id| *self.process_id.lock() == Some(id))
+    pub(crate) fn has_process_id(&self, process_id: u32) -> bool {
+        *self.process_id.lock() == Some(process_id)
     }
 
     /// Once this returns, the watchdog acts on `message` even if the daemon is paused.
@@ -148,18 +148,10 @@ fn clone_device(device: BorrowedFd<'_>) -> io::Result<File> {
     Ok(clone)
 }
 
-/// Returns the ID of the child `process_id` in `/proc`, which can belong to an outer PID namespace.
-fn translate_process_id(process_id: u32) -> Option<u32> {
-    let pid = Pid::from_raw(process_id.try_into().ok()?)?;
-    let descriptor = pidfd_open(pid, PidfdFlags::empty()).ok()?;
-    let description = fs::read_to_string(format!("/proc/self/fdinfo/{}", descriptor.as_raw_fd()));
-    parse_field(&description.ok()?, "Pid:", 10)?.try_into().ok()
-}
-
 /// `wait` reports a process only once all its threads have ended. No signal ends one that waits for a
 /// locked page, and the read of that page can be waiting for the next watchdog.
-async fn wait_for_main_thread_exit(process_id: Option<u32>) {
-    while process_id.and_then(read_thread_state) != Some('Z') {
+async fn wait_for_main_thread_exit(thread: Option<OwnThread>) {
+    while thread.and_then(OwnThread::read_state) != Some('Z') {
         sleep(EXIT_POLL_INTERVAL).await;
     }
 }
@@ -173,11 +165,11 @@ pub(crate) async fn supervise_watchdog(
     on_restart: impl Fn(),
 ) -> io::Result<()> {
     loop {
-        let process_id = child.id().and_then(translate_process_id);
+        let main_thread = child.id().and_then(OwnThread::from_child);
         let status = tokio::select! {
             biased;
             status = child.wait() => Some(status?),
-            () = wait_for_main_thread_exit(process_id) => None,
+            () = wait_for_main_thread_exit(main_thread) => None,
         };
         if let Some(status) = status.filter(|status| status.code().is_some()) {
             return Err(io::Error::other(format!("the watchdog process failed with {status}")));

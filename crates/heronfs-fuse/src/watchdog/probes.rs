@@ -10,38 +10,24 @@ use std::time::Duration;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxFlags, openat2, statx};
 use rustix::io::Errno;
 
-use crate::kernel_cache::ALL_PAGES;
-use crate::open_inodes::iter_descriptors;
+use crate::inode_state::ALL_PAGES;
 
 /// The kernel discards attributes that another reply has overtaken, and moves no directory while
 /// any rename between directories runs. Both calls are therefore repeated.
 const MAX_ATTEMPT_COUNT: usize = 50;
 const RETRY_DELAY: Duration = Duration::from_millis(5);
 
-/// Returns whether the kernel now has the current length of `inode_number`, which `process_id` has open.
-pub(super) fn refresh_attributes(inode_number: u64, process_id: u32) -> bool {
-    let descriptor = iter_descriptors(process_id).find(|(_, number)| *number == inode_number);
-    descriptor.is_some_and(|(path, _)| refresh_length(&path))
-}
-
-/// Returns whether `path` could be opened, after its attributes were fetched.
-pub(super) fn refresh_file_attributes(path: &Path) -> bool {
+/// Returns whether the kernel now has the current length of the file `path`.
+pub(super) fn refresh_attributes(path: &Path) -> bool {
     let Ok(file) = File::open(path) else { return false };
     // A lookup of `path` would make the kernel discard the attributes.
-    refresh_length(format!("/proc/self/fd/{}", file.as_raw_fd()).as_ref());
-    true
-}
-
-fn refresh_length(link: &Path) -> bool {
-    let get_length = |flags| statx(CWD, link, flags, StatxFlags::SIZE).map(|it| it.stx_size);
-    for _ in 0..MAX_ATTEMPT_COUNT {
-        match get_length(AtFlags::STATX_FORCE_SYNC) {
-            Ok(length) if get_length(AtFlags::STATX_DONT_SYNC) == Ok(length) => return true,
-            Ok(_) => {}
-            Err(_) => break,
-        }
-    }
-    false
+    let get_length = |flags| {
+        statx(&file, "", flags | AtFlags::EMPTY_PATH, StatxFlags::SIZE).map(|it| it.stx_size)
+    };
+    (0..MAX_ATTEMPT_COUNT).any(|_| {
+        get_length(AtFlags::STATX_FORCE_SYNC)
+            .is_ok_and(|it| get_length(AtFlags::STATX_DONT_SYNC) == Ok(it))
+    })
 }
 
 /// Returns whether `path` could be opened. The writers of the file report a failed writeback.

@@ -16,8 +16,7 @@ use rustix::time::{
 
 use super::invalidation::Invalidator;
 use super::probes::{
-    has_length, look_up_directory, probe_length_change, refresh_attributes,
-    refresh_file_attributes, write_back_pages,
+    has_length, look_up_directory, probe_length_change, refresh_attributes, write_back_pages,
 };
 use super::{GENERATION_VARIABLE, Message, Task};
 
@@ -110,10 +109,7 @@ fn run_task(invalidator: &Invalidator, task: Task) -> bool {
                 invalidator.store_last_byte(inode_number, length)
             })
         }
-        Task::RefreshAttributes { inode_number, process_id } => {
-            refresh_attributes(inode_number, process_id)
-        }
-        Task::RefreshFileAttributes { path } => refresh_file_attributes(path.as_ref()),
+        Task::RefreshAttributes { path } => refresh_attributes(path.as_ref()),
         Task::LookUpDirectory { path } => look_up_directory(path.as_ref()),
         Task::WriteBackPages { path } => write_back_pages(path.as_ref()),
         Task::TruncateFile { path } => {

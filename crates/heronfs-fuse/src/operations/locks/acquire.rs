@@ -11,9 +11,10 @@ use heronfs_proto::index::IndexError;
 
 use super::deadlocks::CycleProbe;
 use super::fairness::MARKER_DELAY;
-use super::{FileReference, FileSystem, ObservedVersion, get_lock_target};
+use super::{FileReference, FileSystem, get_lock_target};
 use crate::errno::{Result, translate_node_error};
-use crate::inode::{Inode, LockUse};
+use crate::inode::Inode;
+use crate::inode_state::ObservedVersion;
 use crate::interruption::Interruption;
 use crate::lock_table::{Lock, WHOLE_FILE, Waiter};
 use crate::queue::is_outage;
@@ -84,7 +85,7 @@ impl FileSystem {
         lock: Lock,
     ) -> Result<Option<Lock>> {
         let inode = self.get_inode(inode_number)?;
-        let target = get_lock_target(&inode, &inode.lock_state());
+        let target = get_lock_target(&inode);
         let reference = self.register_file(&mut self.locks.lock(), target);
         // SQLite would take a lock on other bytes for one on its RESERVED byte.
         if let Some(conflict) = self.find_local_conflict(&reference, &lock).await
@@ -102,7 +103,7 @@ impl FileSystem {
     /// Serves `F_OFD_GETLK` with `F_UNLCK`, which asks for a lock of the caller itself.
     pub(crate) fn find_own_lock(&self, inode_number: u64, lock: Lock) -> Result<Option<Lock>> {
         let inode = self.get_inode(inode_number)?;
-        let target = get_lock_target(&inode, &inode.lock_state());
+        let target = get_lock_target(&inode);
         let table = &self.locks.lock().table;
         Ok(table.iter_locks(&target, &lock.range).find(|held| held.holder == lock.holder))
     }
@@ -139,11 +140,10 @@ impl FileSystem {
         interruption: Interruption,
     ) -> Result<()> {
         let inode = self.get_inode(inode_number)?;
-        let observed_version = self.take_observed_version(&inode, lock.handle_id, lock.process_id);
-        inode.lock_state().get_handle(lock.handle_id)?.record_lock_use(LockUse::Requested);
-        self.confirm_connections(&inode, &lock);
+        self.forget_unlocked_read(&inode, lock.process_id);
+        let observed_version = inode.lock_state().record_lock_request(&lock)?;
         self.create_node(&inode).await?;
-        let target = get_lock_target(&inode, &inode.lock_state());
+        let target = get_lock_target(&inode);
         let reference = self.register_file(&mut self.locks.lock(), target);
         let mut request = LockRequest {
             reference,
@@ -293,9 +293,9 @@ impl FileSystem {
             }
             *reference.file.required_lock.lock() = Some(node_lock.clone());
             self.synchronize_inodes(inode, node_lock, is_raised).await.map_err(Refusal::Index)?;
-            self.lower_kernel_lengths(inode, lock).await;
+            self.lower_kernel_lengths(inode, lock).await.map_err(Refusal::File)?;
             let observed = request.observed_version.filter(|_| request.needs_observed_version);
-            if observed.is_some_and(|it| it.is_outdated(&inode.lock_state())) {
+            if observed.is_some_and(|it| it.precedes(inode.lock_state().get_remote_change())) {
                 return Err(Refusal::File(Errno::EAGAIN));
             }
             if lock.mode == LockMode::Exclusive {
@@ -307,7 +307,7 @@ impl FileSystem {
             if lock.mode == LockMode::Exclusive || held_mode < Some(LockMode::Exclusive) {
                 self.lock_inodes().prefer_inode(inode);
             }
-            inode.lock_state().get_handle(lock.handle_id).map_err(Refusal::File)?;
+            inode.lock_state().check_handle(lock.handle_id).map_err(Refusal::File)?;
         }
         request.interruption.disable().map_err(Refusal::File)?;
         let had_lock = self.locks.lock().table.has_lock(&reference.target, lock.get_key());
@@ -348,7 +348,11 @@ impl FileSystem {
     ) -> Result<bool, Refusal> {
         let mut is_raised = false;
         loop {
-            request.inode.lock_state().get_handle(request.lock.handle_id).map_err(Refusal::File)?;
+            request
+                .inode
+                .lock_state()
+                .check_handle(request.lock.handle_id)
+                .map_err(Refusal::File)?;
             let is_raising = node_lock.mode() < Some(mode);
             if !is_raising && node_lock.is_live() {
                 return Ok(is_raised);

@@ -2,16 +2,14 @@
 
 use std::sync::{Arc, Weak};
 
-use fuser::Errno;
-use heronfs_client::{Error, LockMode, NodeLock};
+use heronfs_client::{Error, NodeLock};
 use heronfs_proto::index::{IndexError, LOCK_RENEWAL_INTERVAL};
 
 use super::FileSystem;
 use crate::errno::{Result, translate_error};
 use crate::inode::Inode;
-use crate::lock_table::{LockTarget, WHOLE_FILE};
+use crate::lock_table::LockTarget;
 use crate::queue::is_outage;
-use crate::watchdog::Message;
 
 impl FileSystem {
     /// Restores the expired locks of readers and of idle holders, until the mount ends.
@@ -36,25 +34,20 @@ impl FileSystem {
         &self,
         inode: &Arc<Inode>,
     ) -> Result<()> {
-        let needs_lock = {
-            let state = inode.lock_state();
-            self.find_required_lock(inode, &state)
-                .is_some_and(|it| state.draft.is_some() || it.version() < Some(state.entry.version))
-        };
+        let needs_lock = self.find_required_lock(inode).is_some_and(|node_lock| {
+            let (locked_version, state) = (node_lock.version(), inode.lock_state());
+            state.draft().is_some() || locked_version < Some(state.entry().version)
+        });
         if needs_lock { self.validate_lock(inode).await } else { Ok(()) }
     }
 
     /// Precedes a change of the draft. If the index lock of `inode` is lost, this gives its holders
     /// an error. An outage is no error, because the commit checks the lock.
     pub(in crate::operations) async fn validate_lock(&self, inode: &Arc<Inode>) -> Result<()> {
-        let (node_lock, version) = {
-            let state = inode.lock_state();
-            (
-                self.find_required_lock(inode, &state).filter(|_| !state.is_unlinked),
-                state.entry.version,
-            )
-        };
+        let node_lock =
+            self.find_required_lock(inode).filter(|_| !inode.lock_state().is_unlinked());
         let Some(node_lock) = node_lock else { return Ok(()) };
+        let version = inode.lock_state().entry().version;
         if node_lock.is_live() {
             node_lock.advance_version(version);
             return Ok(());
@@ -109,24 +102,11 @@ impl FileSystem {
             if !is_required() {
                 return;
             }
-            let has_draft = {
-                let mut state = locked.lock_state();
-                if node_lock.mode() == Some(LockMode::Exclusive) {
-                    for handle in state.handles.values_mut().filter(|handle| handle.is_writer) {
-                        handle.commit_error.get_or_insert(Errno::EIO);
-                    }
-                }
-                for lock in self.locks.lock().table.iter_locks(&target, &WHOLE_FILE) {
-                    for handle in state.iter_covered_handles(&lock) {
-                        handle.commit_error.get_or_insert(Errno::EIO);
-                    }
-                }
-                state.draft.is_some() && !state.is_unlinked
-            };
+            let (mode, locks) = (node_lock.mode(), self.list_locks(&inode));
+            locked.lock_state().fail_holders(mode, &locks);
             let path = self.lock_inodes().describe_path(inode.number);
             tracing::error!(path, "the lock on a file is lost; its descriptors fail");
-            self.watchdog.send_message(&Message::DropPages { inode_number: inode.number });
-            if has_draft {
+            if locked.lock_state().linked_draft().is_some() {
                 self.fail_draft(&mut locked, IndexError::LockLost.into()).await;
             }
         }

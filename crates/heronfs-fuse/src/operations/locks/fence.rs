@@ -13,10 +13,10 @@ use super::holders::{Holders, Relation};
 use super::mappings::LastClose;
 use super::{FileSystem, LockedFile, MountLocks, get_lock_target};
 use crate::errno::{Result, translate_error};
-use crate::inode::{Inode, InodeState};
+use crate::inode::Inode;
 use crate::inode_table::Location;
 use crate::lock_table::{Lock, LockTarget};
-use crate::processes::{read_ancestry, read_process_id};
+
 use crate::queue::is_outage;
 
 /// Exists from an exclusive grant until the file has no exclusive lock, not even a lost one.
@@ -31,13 +31,6 @@ pub(super) struct Fence {
 /// Returns whether a draft is lost for a reason other than a conflict, which concerns only its file.
 fn has_general_failure(results: &[Result<()>]) -> bool {
     results.iter().any(|result| matches!(*result, Err(Errno::EIO | Errno::EDQUOT | Errno::ENOSPC)))
-}
-
-/// A truncation that waits for a lock of its own belongs to that lock.
-fn is_changed_since(state: &InodeState, start: BootTime) -> bool {
-    state.draft.as_ref().is_some_and(|draft| {
-        !state.is_unlinked && draft.changed_at >= start && !state.is_truncated_before_lock()
-    })
 }
 
 /// A lost lock also fails the changes of unrelated processes.
@@ -63,18 +56,18 @@ impl FileSystem {
         node_lock: &Arc<NodeLock>,
         lock: &Lock,
     ) {
-        let (target, opener_id) = {
-            let state = inode.lock_state();
-            let opener_id = state.handles.get(&lock.handle_id).map(|handle| handle.opener_id);
-            (get_lock_target(inode, &state), opener_id.filter(|&id| id != lock.process_id))
-        };
-        let opener_id = opener_id.and_then(read_process_id);
+        let target = get_lock_target(inode);
+        let opener_id = inode.lock_state().find_handle(lock.handle_id).map(|it| it.opener_id);
+        let opener_id = opener_id
+            .filter(|&id| id != lock.process_id)
+            .and_then(|id| self.processes.find_process_id(id));
         let is_known = (self.locks.lock().fences.get(&target))
             .is_some_and(|fence| fence.holders.process_ids.contains(&lock.process_id));
-        let ancestor_ids = if is_known { None } else { read_ancestry(lock.process_id) };
+        let ancestor_ids =
+            if is_known { None } else { self.processes.list_ancestry(lock.process_id) };
         let mut locks = self.locks.lock();
         let fence = locks.fences.entry(target).or_insert_with(|| Fence {
-            holders: Holders::new(node_lock.clone(), inode.number),
+            holders: Holders::new(self.processes, node_lock.clone(), inode.number),
             volume_fence: VolumeFence::new(node_lock.clone()),
             last_close: None,
             reported_loss: None,
@@ -105,7 +98,7 @@ impl FileSystem {
         let mut all_holders = self.list_holders(|_| true);
         all_holders.retain(|holders| holders.find_file_relation(inode, false) == Relation::Holder);
         let mut node_locks = Vec::from_iter(all_holders.into_iter().map(|it| it.node_lock));
-        let own_lock = self.find_required_lock(inode, &inode.lock_state());
+        let own_lock = self.find_required_lock(inode);
         node_locks.extend(own_lock.filter(|own| node_locks.iter().all(|it| !Arc::ptr_eq(it, own))));
         node_locks
     }
@@ -237,7 +230,7 @@ impl FileSystem {
 
     /// Returns the holders of the exclusive locks on `inode` and on its descendants.
     fn list_holders_below(&self, inode: &Inode) -> Vec<Holders> {
-        let target = get_lock_target(inode, &inode.lock_state());
+        let target = get_lock_target(inode);
         let mut all_holders = self.list_holders(|it| *it.volume() == inode.volume);
         all_holders.retain(|holders| {
             let inodes = self.list_locked_inodes(&holders.node_lock);
@@ -256,11 +249,11 @@ impl FileSystem {
         let validation = self.validate_fence(node_lock).await;
         let target = LockTarget::from(&**node_lock);
         let mut inodes = self.lock_inodes().list_changing_inodes();
-        inodes.retain(|inode| get_lock_target(inode, &inode.lock_state()) != target);
-        let get_start = |inode: &Arc<Inode>| Some(inode.lock_state().draft.as_ref()?.started_at);
+        inodes.retain(|inode| get_lock_target(inode) != target);
+        let get_start = |inode: &Arc<Inode>| Some(inode.lock_state().draft()?.started_at);
         let own_start = self.list_locked_inodes(node_lock).iter().filter_map(get_start).min();
         let (later, earlier): (Vec<_>, Vec<_>) = inodes.iter().partition(|inode| {
-            let is_changed = is_changed_since(&inode.lock_state(), *granted_at);
+            let is_changed = inode.lock_state().is_changed_since(*granted_at);
             is_changed && own_start.is_some() && get_start(inode) > own_start
         });
         let commits = earlier.iter().map(|inode| self.commit_other_file(inode, holders, false));
@@ -317,12 +310,12 @@ impl FileSystem {
     ) -> Result<()> {
         let Holders { node_lock, granted_at, .. } = holders;
         // A holder may have been killed in the `close` of what it wrote before the grant.
-        let may_be_committing = is_holders_file && inode.lock_state().draft.is_some();
-        if !may_be_committing && !is_changed_since(&inode.lock_state(), *granted_at) {
+        let may_be_committing = is_holders_file && inode.lock_state().draft().is_some();
+        if !may_be_committing && !inode.lock_state().is_changed_since(*granted_at) {
             return Ok(());
         }
         let mut locked = self.lock_content_for_commit(inode).await;
-        if !is_changed_since(&locked.lock_state(), *granted_at) {
+        if !locked.lock_state().is_changed_since(*granted_at) {
             return Ok(());
         }
         // A commit would publish the partial file of another job.
@@ -332,8 +325,8 @@ impl FileSystem {
             find_relation_for_commit(holders, inode, false)
         };
         if relation < Relation::Holder {
-            if let Some(draft) = &mut locked.lock_state().draft {
-                draft.has_outlasted_lock |= relation == Relation::Ancestor;
+            if relation == Relation::Ancestor {
+                locked.lock_state().record_outlasted_lock();
             }
             return Ok(());
         }
@@ -351,7 +344,7 @@ impl FileSystem {
         let Some(name) = location.name.strip_suffix("-journal") else { return Ok(()) };
         let database = Location { name: name.to_owned(), ..*location };
         for inode in self.list_inodes_at(&database) {
-            let node_lock = self.find_required_lock(&inode, &inode.lock_state());
+            let node_lock = self.find_required_lock(&inode);
             if let Some(node_lock) = node_lock.filter(|it| it.mode() == Some(LockMode::Exclusive)) {
                 self.commit_locked_writes(&inode, &node_lock).await?;
             }

@@ -12,14 +12,14 @@ use parking_lot::Mutex;
 
 use super::FileSystem;
 use crate::inode::Inode;
-use crate::open_inodes::iter_descriptors;
-use crate::processes::{is_own_namespace, read_ancestry};
+use crate::processes::ProcessTable;
 
 /// The relations of closed files are removed after this many records.
 const PRUNE_INTERVAL: usize = 4096;
 
 #[derive(Clone)]
 pub(super) struct Holders {
+    pub processes: ProcessTable,
     pub node_lock: Arc<NodeLock>,
     pub granted_at: BootTime,
     /// Their drafts have each store that they made under the lock.
@@ -47,10 +47,15 @@ pub(super) enum Relation {
 
 impl Holders {
     /// Returns holders without a process, whose grant through `inode_number` is now.
-    pub(super) fn new(node_lock: Arc<NodeLock>, inode_number: u64) -> Self {
+    pub(super) fn new(
+        processes: ProcessTable,
+        node_lock: Arc<NodeLock>,
+        inode_number: u64,
+    ) -> Self {
         let (process_ids, ancestor_ids, relations) = Default::default();
         let (granted_at, is_written_back) = (BootTime::now(), false);
         Self {
+            processes,
             node_lock,
             granted_at,
             is_written_back,
@@ -67,11 +72,11 @@ impl Holders {
         if thread_id == 0 || is_holder(&0) || is_holder(&thread_id) {
             return Some(Relation::Holder);
         }
-        match read_ancestry(thread_id) {
+        match self.processes.list_ancestry(thread_id) {
             Some(ids) if ids.iter().any(is_holder) => Some(Relation::Holder),
             Some(ids) if self.ancestor_ids.contains(&ids[0]) => Some(Relation::Ancestor),
             Some(_) => Some(Relation::Unrelated),
-            None => (!is_own_namespace()).then_some(Relation::Holder),
+            None => (!self.processes.is_available()).then_some(Relation::Holder),
         }
     }
 
@@ -80,10 +85,10 @@ impl Holders {
     fn find_caller_relation(&self, thread_id: u32) -> Relation {
         let relation = self.find_relation(thread_id).unwrap_or(Relation::Holder);
         let has_descriptor =
-            |id| iter_descriptors(id).any(|(_, number)| number == self.inode_number);
+            |id| self.processes.iter_open_inodes(id).any(|number| number == self.inode_number);
         let has_inherited_lock = relation < Relation::Holder
-            && self.process_ids.iter().all(|&id| read_ancestry(id).is_none())
-            && read_ancestry(thread_id).into_iter().flatten().any(has_descriptor);
+            && self.process_ids.iter().all(|&id| self.processes.list_ancestry(id).is_none())
+            && self.processes.list_ancestry(thread_id).into_iter().flatten().any(has_descriptor);
         if has_inherited_lock { Relation::Holder } else { relation }
     }
 
@@ -92,7 +97,7 @@ impl Holders {
     pub(super) fn find_file_relation(&self, inode: &Inode, counts_pages: bool) -> Relation {
         let (thread_ids, is_anonymous) = {
             let state = inode.lock_state();
-            let is_anonymous = state.draft.as_ref().is_some_and(|draft| draft.has_anonymous_writes)
+            let is_anonymous = state.draft().is_some_and(|draft| draft.has_anonymous_writes)
                 || (counts_pages && state.may_have_dirty_pages());
             (state.list_possible_writers(is_anonymous), is_anonymous)
         };
@@ -123,7 +128,7 @@ impl Holders {
     fn remove_finished_relations(&self, inode: &Inode) {
         let is_finished = {
             let state = inode.lock_state();
-            state.draft.is_none() && !state.has_writers()
+            state.draft().is_none() && !state.has_writers()
         };
         if is_finished {
             let keys = (inode.number, 0)..=(inode.number, u32::MAX);
@@ -171,8 +176,8 @@ impl FileSystem {
         for inode in inodes {
             let openers = {
                 let state = inode.lock_state();
-                let writers = state.handles.values().filter(|handle| handle.is_writer);
-                Vec::from_iter(writers.map(|handle| (handle.opener_id, handle.is_readable)))
+                let writers = state.iter_handles().map(|(_, it)| it).filter(|it| it.is_writer());
+                Vec::from_iter(writers.map(|handle| (handle.opener_id, handle.is_readable())))
             };
             for (thread_id, is_readable) in openers {
                 // An opener that has ended may have passed its mapping to a holder.

@@ -15,7 +15,6 @@ use super::{FileSystem, get_lock_target};
 use crate::errno::Result;
 use crate::inode::Inode;
 use crate::lock_table::{Lock, LockTarget, WHOLE_FILE};
-use crate::processes::{read_ancestry, read_process_id};
 
 /// A later release is not taken for that of the last `close`: a descriptor in a socket, or an unused
 /// mapping, can keep a lock without another flush.
@@ -34,10 +33,8 @@ impl FileSystem {
     /// Returns the inodes that can have modified pages, apart from those of `target`.
     fn list_other_mappings(&self, target: &LockTarget) -> Vec<Arc<Inode>> {
         let mut inodes = self.lock_inodes().list_changing_inodes();
-        inodes.retain(|inode| {
-            let state = inode.lock_state();
-            state.may_have_dirty_pages() && get_lock_target(inode, &state) != *target
-        });
+        inodes
+            .retain(|it| get_lock_target(it) != *target && it.lock_state().may_have_dirty_pages());
         inodes
     }
 
@@ -58,9 +55,11 @@ impl FileSystem {
         if inodes.is_empty() || self.locks.lock().fences.contains_key(&target) {
             return;
         }
-        let mut holders = Holders::new(node_lock.clone(), inode.number);
+        let mut holders = Holders::new(self.processes, node_lock.clone(), inode.number);
         holders.process_ids.insert(lock.process_id);
-        holders.ancestor_ids.extend(read_ancestry(lock.process_id).into_iter().flatten());
+        holders
+            .ancestor_ids
+            .extend(self.processes.list_ancestry(lock.process_id).into_iter().flatten());
         self.record_open_files(&holders);
         self.write_back_holders_pages(&holders, inodes).await;
     }
@@ -93,7 +92,7 @@ impl FileSystem {
         if self.locks.lock().fences.is_empty() {
             return None;
         }
-        let (target, ended_at) = (get_lock_target(inode, &inode.lock_state()), Arc::default());
+        let (target, ended_at) = (get_lock_target(inode), Arc::default());
         let holders = {
             let locks = &mut *self.locks.lock();
             let fence = locks.fences.get_mut(&target)?;
@@ -109,7 +108,7 @@ impl FileSystem {
             fence.holders.clone()
         };
         // Each child closes the descriptor that it has inherited, and that is rarely the last one.
-        if !holders.process_ids.contains(&read_process_id(thread_id).unwrap_or(0)) {
+        if !holders.process_ids.contains(&self.processes.find_process_id(thread_id).unwrap_or(0)) {
             return None;
         }
         Box::pin(self.write_back_holders_pages(&holders, self.list_other_mappings(&target))).await;
@@ -124,7 +123,7 @@ impl FileSystem {
         handle_id: u64,
     ) {
         // A mapping keeps the locks of its descriptor after the last `close`.
-        let may_be_mapped = inode.lock_state().kernel_cache.has_served_pages();
+        let may_be_mapped = inode.lock_state().kernel_cache().has_served_pages();
         if let Some(fence) = self.locks.lock().fences.get_mut(target)
             && let Some(close) = fence.last_close.as_mut().filter(|it| it.handle_id == handle_id)
         {

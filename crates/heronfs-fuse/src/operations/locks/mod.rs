@@ -13,7 +13,6 @@ mod holders;
 mod mappings;
 mod observed_versions;
 mod outage;
-mod outdated_readers;
 mod release;
 mod sqlite;
 
@@ -25,10 +24,9 @@ use heronfs_proto::BootTime;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-pub(crate) use self::observed_versions::ObservedVersion;
 use super::{Descriptor, FileSystem};
-use crate::inode::{Inode, InodeState};
-use crate::lock_table::{LockTable, LockTarget, WHOLE_FILE};
+use crate::inode::Inode;
+use crate::lock_table::{Lock, LockTable, LockTarget, WHOLE_FILE};
 
 #[derive(Default)]
 pub(super) struct MountLocks {
@@ -38,8 +36,6 @@ pub(super) struct MountLocks {
     fences: HashMap<LockTarget, fence::Fence>,
     write_outages: outage::WriteOutages,
     unlocked_reads: observed_versions::UnlockedReads,
-    /// The handles that were opened as SQLite opens a database, and whether SQLite has locked their file.
-    possible_connections: HashMap<u64, bool>,
 }
 
 #[derive(Default)]
@@ -74,10 +70,11 @@ impl Drop for FileReference {
     }
 }
 
-fn get_lock_target(inode: &Inode, state: &InodeState) -> LockTarget {
-    match state.creation {
+fn get_lock_target(inode: &Inode) -> LockTarget {
+    let state = inode.lock_state();
+    match state.creation() {
         Some(_) => LockTarget::Inode(inode.number),
-        None => LockTarget::Node(inode.volume.clone(), state.entry.node_id()),
+        None => LockTarget::Node(inode.volume.clone(), state.entry().node_id()),
     }
 }
 
@@ -109,16 +106,21 @@ impl FileSystem {
         self.locks.lock().files.get(target).map(|(file, _)| file.clone())
     }
 
-    /// Returns the index lock on the node of `inode`, whose state is `state`.
-    pub(super) fn find_required_lock(
-        &self,
-        inode: &Inode,
-        state: &InodeState,
-    ) -> Option<Arc<NodeLock>> {
+    /// Returns the index lock on the node of `inode`.
+    pub(super) fn find_required_lock(&self, inode: &Inode) -> Option<Arc<NodeLock>> {
         if self.locks.lock().files.is_empty() {
             return None;
         }
-        self.find_locked_file(&get_lock_target(inode, state))?.required_lock.lock().clone()
+        self.find_locked_file(&get_lock_target(inode))?.required_lock.lock().clone()
+    }
+
+    /// Returns the locks of this mount's processes on the file of `inode`.
+    fn list_locks(&self, inode: &Inode) -> Vec<Lock> {
+        if self.locks.lock().table.is_empty() {
+            return Vec::new();
+        }
+        let target = get_lock_target(inode);
+        self.locks.lock().table.iter_locks(&target, &WHOLE_FILE).collect()
     }
 
     fn list_locked_inodes(&self, node_lock: &NodeLock) -> Vec<Arc<Inode>> {
@@ -128,17 +130,14 @@ impl FileSystem {
     /// Returns whether a read through `descriptor` is under an `fcntl` lock, also one on another file.
     pub(super) fn is_locked_read(&self, descriptor: Descriptor) -> bool {
         let Ok(inode) = self.get_inode(descriptor.inode_number) else { return false };
-        let state = inode.lock_state();
-        self.has_record_locks(&inode, &state)
-            || (state.handles.get(&descriptor.handle_id))
-                .is_some_and(|it| self.locks.lock().table.has_record_lock_of(it.process_id))
+        let process_id =
+            inode.lock_state().find_handle(descriptor.handle_id).map(|it| it.process_id);
+        self.has_record_locks(&inode)
+            || process_id.is_some_and(|id| self.locks.lock().table.has_record_lock_of(id))
     }
 
-    /// Returns whether a process has an `fcntl` lock on `inode`, whose state is `state`.
-    pub(super) fn has_record_locks(&self, inode: &Inode, state: &InodeState) -> bool {
-        let table = &self.locks.lock().table;
-        !table.is_empty()
-            && (table.iter_locks(&get_lock_target(inode, state), &WHOLE_FILE))
-                .any(|lock| lock.holder.is_record())
+    /// Returns whether a process has an `fcntl` lock on `inode`.
+    pub(super) fn has_record_locks(&self, inode: &Inode) -> bool {
+        self.list_locks(inode).iter().any(|lock| lock.holder.is_record())
     }
 }

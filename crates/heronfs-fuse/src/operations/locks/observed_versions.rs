@@ -6,38 +6,18 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use heronfs_client::{Entry, VersionId};
 use heronfs_proto::BootTime;
 use rustix::fs::OFlags;
 
 use super::{FileSystem, get_lock_target};
-use crate::inode::{Inode, InodeState};
+use crate::inode::Inode;
+use crate::inode_state::ObservedVersion;
 use crate::lock_table::LockTarget;
 
 /// A read-only `open` counts for this long, which exceeds any delay between two system calls.
 const READ_LIFETIME: Duration = Duration::from_secs(300);
 /// The older half of the read-only opens is removed when there are this many.
 const MAX_READ_COUNT: usize = 1 << 16;
-
-/// A version that a process can have seen without a lock.
-#[derive(Clone, Copy)]
-pub(crate) struct ObservedVersion {
-    version: VersionId,
-    is_empty: bool,
-}
-
-impl From<&Entry> for ObservedVersion {
-    fn from(entry: &Entry) -> Self {
-        Self { version: entry.version, is_empty: entry.size == 0 }
-    }
-}
-
-impl ObservedVersion {
-    /// Returns whether another client has changed the content between this version and that of `state`.
-    pub(super) fn is_outdated(self, state: &InodeState) -> bool {
-        state.last_remote_version > self.version && !(self.is_empty && state.entry.size == 0)
-    }
-}
 
 /// By file and process ID, the last read-only `open` that no lock request has followed.
 #[derive(Default)]
@@ -80,11 +60,11 @@ impl FileSystem {
     pub(in crate::operations) fn record_observed_version(
         &self,
         inode: &Inode,
-        state: &InodeState,
         process_id: u32,
         flags: OFlags,
     ) -> Option<ObservedVersion> {
-        let (key, current) = ((get_lock_target(inode, state), process_id), (&state.entry).into());
+        let key = (get_lock_target(inode), process_id);
+        let current = inode.lock_state().entry().into();
         let reads = &mut self.locks.lock().unlocked_reads;
         if !flags.intersects(OFlags::WRONLY | OFlags::RDWR) {
             reads.insert_read(key, current);
@@ -97,27 +77,22 @@ impl FileSystem {
 
     /// Follows a commit of `inode`. The kernel can evict that inode, and the next one of the file cannot tell
     /// that this mount has written its version.
-    pub(in crate::operations) fn advance_unlocked_reads(&self, inode: &Inode, state: &InodeState) {
+    pub(in crate::operations) fn advance_unlocked_reads(&self, inode: &Inode) {
+        let target = get_lock_target(inode);
+        let (current, change) = {
+            let state = inode.lock_state();
+            (state.entry().into(), state.get_remote_change())
+        };
         let mut locks = self.locks.lock();
-        let reads = locks.unlocked_reads.by_file.get_mut(&get_lock_target(inode, state));
-        for (_, observed) in reads.into_iter().flat_map(HashMap::values_mut) {
-            if !observed.is_outdated(state) {
-                *observed = (&state.entry).into();
-            }
-        }
+        let reads =
+            locks.unlocked_reads.by_file.get_mut(&target).into_iter().flat_map(HashMap::values_mut);
+        reads.filter(|(_, observed)| !observed.precedes(change)).for_each(|read| read.1 = current);
     }
 
-    /// Accompanies a lock request of `process_id` through `handle_id`. Only the first one has a result.
-    pub(super) fn take_observed_version(
-        &self,
-        inode: &Inode,
-        handle_id: u64,
-        process_id: u32,
-    ) -> Option<ObservedVersion> {
-        let mut state = inode.lock_state();
-        let key = (get_lock_target(inode, &state), process_id);
+    /// Accompanies a lock request of `process_id`.
+    pub(super) fn forget_unlocked_read(&self, inode: &Inode, process_id: u32) {
+        let key = (get_lock_target(inode), process_id);
         self.locks.lock().unlocked_reads.take_read(&key);
-        state.handles.get_mut(&handle_id)?.observed_version.take()
     }
 
     /// Returns the current version of `inode`, or `None` after an error.

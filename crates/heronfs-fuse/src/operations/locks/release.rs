@@ -31,23 +31,17 @@ impl FileSystem {
     ) -> Result<()> {
         let inode = self.get_inode(inode_number)?;
         let is_selected = |lock: &Lock| lock.get_key() == (holder, inode.number);
-        self.record_lock_uses(&inode, is_selected);
+        // A handle that was opened under a lock of its process has used that without a request, as the
+        // second connection of SQLite does.
+        for lock in self.list_locks(&inode).into_iter().filter(is_selected) {
+            inode.lock_state().record_grant(&lock, true);
+        }
         match self.remove_locks(&inode, range, is_selected) {
             Some(reference) => {
                 self.wait_for_exited_processes(Some(&inode)).await;
                 Box::pin(self.finish_release(&reference)).await
             }
             None => Ok(()),
-        }
-    }
-
-    /// Precedes the end of the locks that satisfy `is_selected`. A handle that was opened under a lock of
-    /// its process has used that without a request, as the second connection of SQLite does.
-    fn record_lock_uses(&self, inode: &Inode, is_selected: impl Fn(&Lock) -> bool) {
-        let mut state = inode.lock_state();
-        let target = get_lock_target(inode, &state);
-        for lock in self.locks.lock().table.iter_locks(&target, &WHOLE_FILE).filter(is_selected) {
-            state.record_grant(&lock, true);
         }
     }
 
@@ -61,7 +55,7 @@ impl FileSystem {
     ) -> Result<()> {
         let reference =
             self.remove_locks(inode, WHOLE_FILE, |lock| lock.get_key() == (holder, inode.number));
-        if reference.is_some() || inode.lock_state().draft.is_some() {
+        if reference.is_some() || inode.lock_state().draft().is_some() {
             self.wait_for_exited_processes(Some(inode)).await;
         }
         let Some(reference) = reference else { return commit.await };
@@ -80,7 +74,6 @@ impl FileSystem {
         inode: &Inode,
         handle_id: u64,
     ) {
-        self.locks.lock().possible_connections.remove(&handle_id);
         let is_selected = |lock: &Lock| lock.handle_id == handle_id;
         let Some(reference) = self.remove_locks(inode, WHOLE_FILE, is_selected) else { return };
         self.record_release_at_close(inode, &reference.target, handle_id);
@@ -144,7 +137,7 @@ impl FileSystem {
         if self.locks.lock().table.is_empty() {
             return None;
         }
-        let target = get_lock_target(inode, &inode.lock_state());
+        let target = get_lock_target(inode);
         let mut locks = self.locks.lock();
         let has_removed = locks.table.remove_locks(&target, &range, is_selected);
         has_removed.then(|| self.register_file(&mut locks, target))
@@ -164,7 +157,7 @@ impl FileSystem {
                 }
             });
         }
-        self.drop_holders_pages(&reference.target).await;
+
         // Not earlier, so that local waiters compete with those of other mounts.
         reference.file.released.notify_waiters();
         result

@@ -3,20 +3,19 @@
 //! They write the database under the locks of its `-shm` file, so no grant joins two inodes, and each
 //! would miss the checkpoints through the other.
 
-use std::ops::Range;
 use std::sync::Arc;
 
-use rustix::fs::OFlags;
+use heronfs_client::Entry;
+use heronfs_proto::BootTime;
 
-use super::{FileSystem, get_lock_target};
+use super::FileSystem;
 use crate::inode::Inode;
+use crate::inode_state::Following;
 use crate::inode_table::Location;
-use crate::lock_table::{Lock, WHOLE_FILE};
+use crate::lock_table::Lock;
 
 /// The end of the range that a connection in WAL mode keeps locked until it is closed.
 const SHARED_RANGE_END: u64 = 0x4000_0200;
-/// Each transaction locks this byte first.
-const PENDING_BYTE: Range<u64> = 0x4000_0000..0x4000_0001;
 const WAL_INDEX_SUFFIX: &str = "-shm";
 
 fn is_connection_lock(lock: &Lock) -> bool {
@@ -24,28 +23,27 @@ fn is_connection_lock(lock: &Lock) -> bool {
 }
 
 impl FileSystem {
-    /// Follows the `open` of `handle_id`. Since version 3.31, SQLite passes `O_NOFOLLOW`.
-    pub(in crate::operations) fn record_possible_connection(&self, handle_id: u64, flags: OFlags) {
-        if flags.contains(OFlags::NOFOLLOW) {
-            self.locks.lock().possible_connections.insert(handle_id, false);
+    /// Follows a lookup that has found `entry`, a replacement of the version of `inode`. If that has only
+    /// idle connections, moves it there, and returns whether the next connection can share it.
+    pub(in crate::operations) async fn move_idle_connections(
+        &self,
+        inode: &Arc<Inode>,
+        entry: &Entry,
+        requested_at: BootTime,
+    ) -> bool {
+        if !inode.lock_state().has_only_idle_connections() {
+            return false;
         }
-    }
-
-    /// Precedes the grant of `lock` through `inode`, which shows whether that is a database.
-    pub(super) fn confirm_connections(&self, inode: &Inode, lock: &Lock) {
-        if is_connection_lock(lock) || (lock.holder.is_record() && lock.range == PENDING_BYTE) {
-            let state = inode.lock_state();
-            let connections = &mut self.locks.lock().possible_connections;
-            for &handle_id in state.handles.keys() {
-                connections.entry(handle_id).and_modify(|is_confirmed| *is_confirmed = true);
-            }
-        }
-    }
-
-    /// Returns whether `handle_id` is a connection, which has read the header at its `open`, and takes a
-    /// lock before any other access.
-    pub(super) fn is_connection(&self, handle_id: u64) -> bool {
-        self.locks.lock().possible_connections.get(&handle_id) == Some(&true)
+        let mut locked = inode.lock_content().await;
+        let locks = self.list_locks(inode);
+        let is_moved = locks.is_empty()
+            && self.change_inode(&mut locked, |state| {
+                state.has_only_idle_connections()
+                    && state.force_version(entry, requested_at, &locks) == Following::Done
+            });
+        drop(locked);
+        self.synchronize_kernel(inode).await;
+        is_moved && Box::pin(self.lower_kernel_length(inode)).await
     }
 
     /// Returns whether `lock`, requested through `inode`, would let connections in WAL mode use two
@@ -76,10 +74,5 @@ impl FileSystem {
         // Both connections have locked the database before either has locked this file.
         (location.name.strip_suffix(WAL_INDEX_SUFFIX))
             .is_some_and(|name| has_two_inodes(list_sibling_locks(name.to_owned())))
-    }
-
-    fn list_locks(&self, inode: &Inode) -> Vec<Lock> {
-        let target = get_lock_target(inode, &inode.lock_state());
-        self.locks.lock().table.iter_locks(&target, &WHOLE_FILE).collect()
     }
 }

@@ -3,6 +3,7 @@
 //! Every change of the content is recorded here before it is made. `synchronize_kernel` then removes
 //! the difference. Until it has, replies report the old length, and writebacks skip the changed bytes.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use fuser::Errno;
@@ -10,17 +11,33 @@ use heronfs_proto::BootTime;
 use rangemap::{RangeMap, RangeSet};
 use tokio_util::sync::CancellationToken;
 
-use crate::appends::FormerLengths;
-use crate::draft::DraftKind;
+use super::truncation::MAX_TRUNCATION_DELAY;
+use super::{DraftKind, Handle, InodeState, Truncation};
 use crate::errno::Result;
-use crate::inode::InodeState;
-use crate::page_readers::PageReaders;
 use crate::ranges::intersect_ranges;
-use crate::truncation::Truncation;
 
 pub(crate) const PAGE_BYTES: u64 = 4096;
 /// 256 TiB, which exceeds the size of any file.
 pub(crate) const ALL_PAGES: Range<u64> = 0..1 << 48;
+const MAX_RECENT_COUNT: usize = 64;
+
+/// The last distinct values that were inserted, oldest first.
+#[derive(Clone, Default)]
+pub(crate) struct RecentSet<T>(VecDeque<T>);
+
+impl<T: Copy + PartialEq> RecentSet<T> {
+    pub(super) fn insert(&mut self, value: T) {
+        self.0.retain(|&other| other != value);
+        if self.0.len() == MAX_RECENT_COUNT {
+            self.0.pop_front();
+        }
+        self.0.push_back(value);
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = T> {
+        self.0.iter().copied()
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct KernelCache {
@@ -33,8 +50,14 @@ pub(crate) struct KernelCache {
     /// for each. 0 stands for several threads or an unknown one.
     recent_reads: RangeMap<u64, u32>,
     /// What the present write through the page cache adds to the last page, if a mapping can modify that.
-    pub extended_bytes: Option<Range<u64>>,
-    pub former_lengths: FormerLengths,
+    extended_bytes: Option<Range<u64>>,
+    /// The lengths other than the content's that the kernel can have. The offset of an append is the
+    /// kernel's length, unless it has `RWF_NOAPPEND`.
+    pub(super) former_lengths: RecentSet<u64>,
+    /// The time of the last `O_TRUNC` beside a writer. The kernel can zero its length after later appends.
+    pub(super) truncated_at: Option<BootTime>,
+    /// A poll has followed the appends from here on, and no reply has shown them yet.
+    pub(super) unobserved_offset: Option<u64>,
     /// The bytes that the running update adds to the kernel's length. Until then the writeback of a
     /// page zeroes them, so a read of that page waits, and they stay stale.
     unraised_range: Range<u64>,
@@ -42,11 +65,9 @@ pub(crate) struct KernelCache {
     pending: Option<PendingUpdate>,
     /// A write has extended the content without an update. The kernel raises its length only at the end of
     /// that system call, and until then the writeback of a new page would zero the written bytes.
-    pub has_unconfirmed_length: bool,
+    has_unconfirmed_length: bool,
     /// The threads that have asked for a page since the last update that raised the length.
-    pub page_readers: PageReaders,
-    /// The last threads that have begun a `read`.
-    pub reading_threads: PageReaders,
+    pub(super) page_readers: RecentSet<u32>,
     /// The kernel's length can be this, although the content is shorter. No notification lowers it,
     /// and the kernel can discard any reply to a lookup or a `getattr`.
     max_length: u64,
@@ -60,7 +81,7 @@ pub(crate) struct KernelCache {
     /// The last such error and its time. It concerns each exclusive lock that was granted earlier.
     unlock_error: Option<(Errno, BootTime)>,
     /// The length in the last reply that the kernel was left to apply, or that a write has given it.
-    pub replied_length: u64,
+    replied_length: u64,
 }
 
 /// The signals between an update and the reads of the page in which the kernel's length ends.
@@ -83,7 +104,7 @@ pub(crate) struct PendingUpdate {
     /// earlier attempt found no inode, which a reply in flight then creates.
     pub has_missed_length: bool,
     /// The threads that must not see the new length together with an old page.
-    pub page_readers: PageReaders,
+    pub page_readers: RecentSet<u32>,
     change_count: u64,
 }
 
@@ -98,12 +119,12 @@ impl PendingUpdate {
 
 impl KernelCache {
     /// Precedes the read of the pages in `range` for `thread_id`. Returns the signals that it must exchange first.
-    pub(crate) fn record_page_read(
+    pub(super) fn record_page_read(
         &mut self,
         range: &Range<u64>,
         thread_id: u32,
     ) -> Option<RaiseSignals> {
-        self.page_readers.insert_thread(thread_id);
+        self.page_readers.insert(thread_id);
         let signals =
             self.raise_signals.clone().filter(|_| range.contains(&self.unraised_range.start));
         let range = range.start..range.end.next_multiple_of(PAGE_BYTES);
@@ -125,69 +146,34 @@ impl KernelCache {
             .any(|(_, &other_id)| other_id != thread_id || other_id == 0)
     }
 
-    /// Follows the discovery that the present write has kept its last page locked, so that this has its bytes.
-    pub(crate) fn record_locked_page(&mut self) {
-        self.extended_bytes.iter().for_each(|range| self.stale_ranges.remove(range.clone()));
-    }
-
-    /// Follows the raise of the kernel's length. Returns the range whose pages must be dropped again.
-    pub(crate) fn finish_raise(&mut self) -> Option<Range<u64>> {
-        self.raise_signals = None;
-        Some(std::mem::take(&mut self.unraised_range)).filter(|it| self.has_stale_bytes(it))
-    }
-
-    /// Precedes the reply to a writeback.
-    pub(crate) fn finish_writeback(&mut self, error: Option<Errno>) {
-        self.writeback_count -= 1;
-        self.answered_writeback_count += 1;
-        self.record_lost_stores(error);
-    }
-
-    /// Follows an `error` by which the stores of a mapping may be lost.
-    pub(crate) fn record_lost_stores(&mut self, error: Option<Errno>) {
-        self.rename_error = self.rename_error.or(error);
-        self.unlock_error = error.map(|errno| (errno, BootTime::now())).or(self.unlock_error);
+    /// Ends a cached write. Returns whether it has extended a page that a mapping can modify.
+    pub(super) fn take_extended_bytes(&mut self, has_locked_page: bool) -> bool {
+        let Some(range) = self.extended_bytes.take() else { return false };
+        if has_locked_page {
+            self.stale_ranges.remove(range);
+        }
+        true
     }
 
     pub(crate) fn has_served_pages(&self) -> bool {
         !self.served_ranges.is_empty()
     }
 
-    pub(crate) fn has_served_bytes(&self, range: &Range<u64>) -> bool {
+    pub(super) fn has_served_bytes(&self, range: &Range<u64>) -> bool {
         !range.is_empty() && self.served_ranges.overlaps(range)
     }
 
-    /// Returns whether a cached page can have other bytes than the content in `range`.
-    pub(crate) fn has_stale_pages(&self, range: &Range<u64>) -> bool {
-        self.has_served_bytes(range) && self.has_stale_bytes(range)
-    }
-
-    pub(crate) fn has_stale_bytes(&self, range: &Range<u64>) -> bool {
+    pub(super) fn has_stale_bytes(&self, range: &Range<u64>) -> bool {
         !range.is_empty() && self.stale_ranges.overlaps(range)
     }
 
     /// Returns the parts of `range` that have not changed since their pages were read.
-    pub(crate) fn list_current_ranges(&self, range: Range<u64>) -> Vec<Range<u64>> {
+    pub(super) fn list_current_ranges(&self, range: Range<u64>) -> Vec<Range<u64>> {
         self.stale_ranges.gaps(&range).filter(|gap| !gap.is_empty()).collect()
     }
 
     pub(crate) fn has_pending_update(&self) -> bool {
         self.pending.is_some()
-    }
-
-    /// Follows the notifications for `update`, which have raised the kernel's length to `raised_length`.
-    /// The update stays pending unless `has_inode`: a reply that creates the inode can be in flight.
-    pub(crate) fn finish_update(
-        &mut self,
-        update: &PendingUpdate,
-        raised_length: Option<u64>,
-        has_inode: bool,
-    ) {
-        self.pending.take_if(|pending| has_inode && pending.change_count == update.change_count);
-        if let Some(pending) = &mut self.pending {
-            pending.has_missed_length |= !has_inode;
-            pending.safe_length = raised_length.unwrap_or(pending.safe_length);
-        }
     }
 }
 
@@ -199,7 +185,7 @@ impl InodeState {
         let pending = cache.pending.as_mut()?;
         (cache.unraised_range, cache.raise_signals) = (0..0, None);
         if pending.safe_length < length {
-            pending.page_readers.take_threads(&mut cache.page_readers);
+            cache.page_readers.0.drain(..).for_each(|id| pending.page_readers.insert(id));
         }
         if can_modify_pages && pending.safe_length < length {
             cache.unraised_range = pending.safe_length..length;
@@ -209,13 +195,74 @@ impl InodeState {
         Some(pending.clone())
     }
 
+    /// Follows the raise of the kernel's length. Returns the range whose pages must be dropped again.
+    pub(crate) fn finish_raise(&mut self) -> Option<Range<u64>> {
+        let cache = &mut self.kernel_cache;
+        cache.raise_signals = None;
+        Some(std::mem::take(&mut cache.unraised_range)).filter(|it| cache.has_stale_bytes(it))
+    }
+
+    /// Follows the notifications for `update`, which have raised the kernel's length to `raised_length`.
+    /// The update stays pending unless `has_inode`: a reply that creates the inode can be in flight.
+    pub(crate) fn finish_kernel_update(
+        &mut self,
+        update: &PendingUpdate,
+        raised_length: Option<u64>,
+        has_inode: bool,
+    ) {
+        let pending = &mut self.kernel_cache.pending;
+        pending.take_if(|pending| has_inode && pending.change_count == update.change_count);
+        if let Some(pending) = pending {
+            pending.has_missed_length |= !has_inode;
+            pending.safe_length = raised_length.unwrap_or(pending.safe_length);
+        }
+    }
+
+    /// Precedes a reply that shows every earlier change. Returns whether the kernel needs an update first.
+    pub(crate) fn observe_changes(&mut self) -> bool {
+        self.kernel_cache.unobserved_offset = None;
+        self.kernel_cache.has_pending_update()
+    }
+
+    /// Precedes a reply with attributes. Returns whether the kernel should discard it: for a new modification
+    /// time it would drop every page, also one that an `O_DIRECT` read of another file system has pinned. A reply
+    /// with a new length must be applied.
+    pub(crate) fn must_discard_attributes(&mut self) -> bool {
+        let length = self.get_reported_length();
+        std::mem::replace(&mut self.kernel_cache.replied_length, length) == length
+            && self.may_have_dirty_pages()
+            && self.get_excess_range().is_none()
+            && !self.kernel_cache.truncation.is_some_and(|it| it.is_recent(self.now))
+    }
+
+    /// Returns the length that an unfinished write would give the kernel, if a mapping can modify a page.
+    pub(crate) fn get_unconfirmed_length(&self) -> Option<u64> {
+        let is_needed = self.kernel_cache.has_unconfirmed_length && self.can_modify_pages();
+        Some(self.get_reported_length()).filter(|&length| is_needed && length > 0)
+    }
+
+    pub(crate) fn confirm_length(&mut self) {
+        self.kernel_cache.has_unconfirmed_length = false;
+    }
+
+    /// Precedes the reply to a truncation to `length`.
+    pub(crate) fn record_replied_length(&mut self, length: u64) {
+        self.kernel_cache.replied_length = length;
+    }
+
+    /// Follows an `errno` by which the stores of a mapping may be lost.
+    pub(super) fn record_lost_stores(&mut self, errno: Errno) {
+        self.kernel_cache.rename_error.get_or_insert(errno);
+        self.kernel_cache.unlock_error = Some((errno, self.now));
+    }
+
     pub(crate) fn may_have_dirty_pages(&self) -> bool {
         self.kernel_cache.has_served_pages() && self.can_modify_pages()
     }
 
     /// Returns whether a handle permits a writable shared mapping.
-    pub(crate) fn can_modify_pages(&self) -> bool {
-        self.handles.values().any(|handle| handle.is_readable && handle.is_writer)
+    pub(super) fn can_modify_pages(&self) -> bool {
+        self.handles.values().any(Handle::can_modify_pages)
     }
 
     /// Fails while the mapping whose stores were lost may exist, and once afterwards.
@@ -237,7 +284,7 @@ impl InodeState {
     }
 
     pub(crate) fn has_failed_mapping(&self) -> bool {
-        self.handles.values().any(|it| it.is_readable && it.is_writer && it.commit_error.is_some())
+        self.handles.values().any(|it| it.can_modify_pages() && it.error.is_some())
     }
 
     /// Returns the bytes that the kernel may still count to the file, and would take for zeros.
@@ -246,20 +293,13 @@ impl InodeState {
     }
 
     /// Precedes a change after which the kernel's length can be `length`, although the content is shorter.
-    pub(crate) fn record_excess_length(&mut self, length: u64) {
+    pub(super) fn record_excess_length(&mut self, length: u64) {
         self.kernel_cache.max_length = self.kernel_cache.max_length.max(length);
     }
 
     /// Follows a request that gives the kernel the length in any case.
     pub(crate) fn clear_excess_range(&mut self) {
         self.kernel_cache.max_length = 0;
-    }
-
-    /// Precedes the reply to a truncation by `thread_id`, whose own handle other threads can share.
-    pub(crate) fn delay_padded_pages(&mut self, thread_id: u32) {
-        if self.has_readers() {
-            self.kernel_cache.truncation = Some(Truncation::new(thread_id));
-        }
     }
 
     /// Returns the length that a reply may contain.
@@ -274,12 +314,12 @@ impl InodeState {
     }
 
     /// Precedes a change of `range`, or of the attributes, that no request of the kernel has caused.
-    pub(crate) fn record_external_change(&mut self, range: Range<u64>) {
+    pub(super) fn record_external_change(&mut self, range: Range<u64>) {
         let (safe_length, has_readers) = (self.get_length(), self.has_readers());
         if range.start < safe_length {
             self.record_excess_length(safe_length);
         }
-        self.kernel_cache.former_lengths.insert_length(safe_length);
+        self.kernel_cache.former_lengths.insert(safe_length);
         let KernelCache { served_ranges, stale_ranges, pending, .. } = &mut self.kernel_cache;
         let pending =
             pending.get_or_insert(PendingUpdate { safe_length, ..PendingUpdate::default() });
@@ -299,7 +339,7 @@ impl InodeState {
     }
 
     /// Precedes a write of `range` that bypasses the page cache.
-    pub(crate) fn record_direct_write(&mut self, range: Range<u64>) {
+    pub(super) fn record_direct_write(&mut self, range: Range<u64>) {
         let cache = &self.kernel_cache;
         let is_extension = range.end > self.get_length();
         if cache.served_ranges.overlaps(&range)
@@ -323,7 +363,7 @@ impl InodeState {
 
     /// Precedes a write of `range` by `thread_id` that the kernel has copied into its pages. Another
     /// thread can have read one of them again since then, after an invalidation.
-    pub(crate) fn record_written_pages(&mut self, range: &Range<u64>, thread_id: u32) {
+    pub(super) fn record_written_pages(&mut self, range: &Range<u64>, thread_id: u32) {
         let (length, can_modify_pages) = (self.get_length(), self.can_modify_pages());
         let cache = &mut self.kernel_cache;
         cache.extended_bytes =
@@ -342,7 +382,7 @@ impl InodeState {
     }
 
     /// Follows the kernel's copy of a write to `range`, where the content does not get it.
-    pub(crate) fn record_wrong_pages(&mut self, range: &Range<u64>) {
+    pub(super) fn record_wrong_pages(&mut self, range: &Range<u64>) {
         self.record_copied_pages(range);
         if self.kernel_cache.has_served_bytes(range) {
             self.record_external_change(range.clone());
@@ -350,7 +390,7 @@ impl InodeState {
     }
 
     /// Returns whether a cached page can have bytes that only the draft has.
-    pub(crate) fn has_draft_in_pages(&self) -> bool {
+    pub(super) fn has_draft_in_pages(&self) -> bool {
         let Some(draft) = &self.draft else { return false };
         let start = if draft.kind == DraftKind::Append { self.entry.size } else { 0 };
         let ranges = self.kernel_cache.list_current_ranges(start..draft.length.max(start));
@@ -359,21 +399,25 @@ impl InodeState {
 
     /// Returns whether the kernel can have taken `offset` for the end of the file.
     pub(crate) fn is_possible_end(&self, offset: u64) -> bool {
-        offset == self.get_length() || self.kernel_cache.former_lengths.contains(offset)
+        let cache = &self.kernel_cache;
+        offset == self.get_length()
+            || cache.former_lengths.0.contains(&offset)
+            || (offset == 0
+                && cache.truncated_at.is_some_and(|it| self.now - it < MAX_TRUNCATION_DELAY))
     }
 
     /// Precedes a reply that gives the kernel `length`, during which no append can start.
-    pub(crate) fn record_ordered_length(&mut self, length: u64) {
+    pub(super) fn record_ordered_length(&mut self, length: u64) {
         match length == self.get_reported_length() && !self.has_unreported_bytes() {
-            true => self.kernel_cache.former_lengths.clear(),
-            false => self.kernel_cache.former_lengths.insert_length(length),
+            true => self.kernel_cache.former_lengths.0.clear(),
+            false => self.kernel_cache.former_lengths.insert(length),
         }
     }
 
     /// Precedes a request after which the kernel sets its length to `length`.
-    pub(crate) fn record_resize(&mut self, length: u64) {
+    pub(super) fn record_resize(&mut self, length: u64) {
         for length in [self.get_length(), length] {
-            self.kernel_cache.former_lengths.insert_length(length);
+            self.kernel_cache.former_lengths.insert(length);
         }
         if length < self.get_length() {
             self.record_direct_write(length..self.get_length());
@@ -382,7 +426,7 @@ impl InodeState {
             (self.kernel_cache.rename_error, self.kernel_cache.unlock_error) = (None, None);
         }
         self.clear_excess_range();
-        self.unobserved_offset = None;
+        self.kernel_cache.unobserved_offset = None;
         if let Some(pending) = &mut self.kernel_cache.pending {
             pending.safe_length = length;
         }
@@ -395,23 +439,6 @@ impl InodeState {
         }
     }
 
-    /// Follows the arrival of an append for which the kernel's length was `offset`.
-    pub(crate) fn record_append_offset(&mut self, offset: u64) {
-        if !self.record_write_end(offset)
-            && let Some(truncation) = &mut self.kernel_cache.truncation
-        {
-            truncation.record_current_append();
-        }
-    }
-
-    /// Returns whether a truncation has overtaken the present write, which reaches `end`.
-    pub(crate) fn record_write_end(&mut self, end: u64) -> bool {
-        let is_beyond_content = end > self.get_length();
-        let Some(truncation) = &mut self.kernel_cache.truncation else { return false };
-        truncation.has_pending_write |= is_beyond_content && truncation.is_recent();
-        truncation.has_pending_write
-    }
-
     /// Follows a write of `range` that the kernel takes for failed. The next update raises its length.
     pub(crate) fn record_missed_write(&mut self, range: Range<u64>) {
         self.record_external_change(range);
@@ -420,24 +447,10 @@ impl InodeState {
 
     /// Returns whether a write of `range` would replace appended bytes that its caller cannot know. With
     /// `RWF_APPEND`, or after `SEEK_END`, it has chosen an end that is no longer the end.
-    pub(crate) fn is_blind_write(&self, range: &Range<u64>) -> bool {
+    pub(super) fn is_blind_write(&self, range: &Range<u64>) -> bool {
         let is_unobserved =
             |offset: u64| range.start.max(offset) < range.end.min(self.get_length());
         (self.has_unreported_bytes() && range.start == self.get_reported_length())
-            || self.unobserved_offset.is_some_and(is_unobserved)
-    }
-
-    /// Ends a draft that the known version contains. Appends that were moved give it another length.
-    pub(crate) fn finish_draft(&mut self) {
-        if self.entry.size != self.get_length() {
-            self.record_external_change(self.entry.size.min(self.get_length())..ALL_PAGES.end);
-        }
-        self.draft = None;
-    }
-
-    /// Returns the content to the known version.
-    pub(crate) fn discard_draft(&mut self) {
-        self.record_external_change(ALL_PAGES);
-        self.draft = None;
+            || self.kernel_cache.unobserved_offset.is_some_and(is_unobserved)
     }
 }

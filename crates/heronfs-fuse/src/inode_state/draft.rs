@@ -1,4 +1,4 @@
-//! The uncommitted changes of an inode, apart from their bytes, and which calls must commit them.
+//! The uncommitted changes of an inode, apart from their bytes, and who has made them.
 
 use std::collections::BTreeMap;
 
@@ -6,10 +6,10 @@ use fuser::LockOwner;
 use heronfs_client::DirectoryReservation;
 use heronfs_proto::BootTime;
 use heronfs_proto::index::{OpenFileCommit, UnixTime};
-use rustix::fs::OFlags;
+
 use serde::{Deserialize, Serialize};
 
-use crate::processes::{Opener, read_process_id};
+use crate::processes::Opener;
 
 /// With more writers than this, every process counts as one.
 const MAX_WRITER_COUNT: usize = 64;
@@ -44,11 +44,9 @@ pub(crate) struct Draft {
     pub changed_at: BootTime,
     /// It was changed during an exclusive lock that is released, so it must replace no later version.
     pub has_outlasted_lock: bool,
-    /// It has changes other than a creation or a truncation by `open`.
-    pub has_writes: bool,
     /// Since its truncation, it has had a change other than an `O_APPEND` write.
     pub has_positioned_writes: bool,
-    /// The kernel named no process for one of them, as for a mapping or `ftruncate`.
+    /// The kernel named no process for one of its changes, as for a mapping or `ftruncate`.
     pub has_anonymous_writes: bool,
     /// A system call made one of them, so the `close` of its process will commit it.
     pub awaits_close: bool,
@@ -60,6 +58,25 @@ pub(crate) struct Draft {
     pub directory_reservation: Option<DirectoryReservation>,
 }
 
+impl Draft {
+    /// Returns whether it has changes other than a creation or a truncation by `open`.
+    pub(crate) fn has_writes(&self) -> bool {
+        self.has_anonymous_writes || self.awaits_close
+    }
+
+    /// Returns whether it may replace a whole file that another client has stored since its base.
+    pub(crate) fn may_replace(&self) -> bool {
+        self.kind == DraftKind::Replacement && self.has_writes() && !self.has_outlasted_lock
+    }
+
+    /// Returns whether it is a truncation, and then only `O_APPEND` writes.
+    pub(crate) fn can_follow_appends(&self) -> bool {
+        self.kind == DraftKind::Replacement
+            && !self.has_positioned_writes
+            && !self.has_outlasted_lock
+    }
+}
+
 /// The process that sent a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Caller {
@@ -69,58 +86,44 @@ pub(crate) struct Caller {
     pub lock_owner: Option<LockOwner>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum WriteOrigin {
-    /// A system call. `flags` are the present ones of its descriptor, and its `RWF_SYNC`.
-    Call { flags: OFlags, caller: Caller },
-    /// The modified pages of a shared mapping.
-    Writeback,
-}
-
-struct Writer {
-    caller: Caller,
-    /// Read at the first write, because the thread can exit before its process closes the file.
-    process_id: Option<u32>,
-}
-
-impl Writer {
-    /// Returns whether `caller` may belong to the writer's process.
-    ///
-    /// The thread ID identifies a writer that has unshared its descriptor table since. A lock owner
-    /// is derived from the table's address, which the kernel reuses after the writer's exit.
-    fn matches_caller(&self, caller: Caller) -> bool {
-        let is_other_process = || {
-            let process_ids = self.process_id.zip(read_process_id(caller.thread_id));
-            process_ids.is_some_and(|(writer_id, caller_id)| writer_id != caller_id)
-        };
-        (self.caller.thread_id == caller.thread_id && caller.thread_id != 0)
-            || (self.caller.lock_owner.is_none_or(|it| Some(it) == caller.lock_owner)
-                && !is_other_process())
-    }
-}
-
-/// The processes that have written to an inode since it last had no writable handle.
+/// The callers that have written to an inode since it last had no writable handle. Each has its process,
+/// because the thread can exit before that closes the file.
 #[derive(Default)]
-pub(crate) struct Writers(Vec<Writer>);
+pub(super) struct Writers(Vec<(Caller, Option<u32>)>);
 
 impl Writers {
-    pub(crate) fn insert(&mut self, caller: Caller) {
-        if self.0.len() <= MAX_WRITER_COUNT && self.0.iter().all(|writer| writer.caller != caller) {
-            self.0.push(Writer { caller, process_id: read_process_id(caller.thread_id) });
+    pub(super) fn is_new(&self, caller: Caller) -> bool {
+        self.0.len() <= MAX_WRITER_COUNT && self.0.iter().all(|(writer, _)| *writer != caller)
+    }
+
+    pub(super) fn insert(&mut self, caller: Caller, process_id: Option<u32>) {
+        if self.is_new(caller) {
+            self.0.push((caller, process_id));
         }
     }
 
     /// 0 stands for a process that is not known.
-    pub(crate) fn iter_process_ids(&self) -> impl Iterator<Item = u32> {
+    pub(super) fn iter_process_ids(&self) -> impl Iterator<Item = u32> {
         let overflow = (self.0.len() > MAX_WRITER_COUNT).then_some(0);
-        self.0.iter().map(|writer| writer.process_id.unwrap_or(0)).chain(overflow)
+        self.0.iter().map(|(_, process_id)| process_id.unwrap_or(0)).chain(overflow)
     }
 
-    pub(crate) fn contains_thread(&self, thread_id: u32) -> bool {
-        self.0.iter().any(|writer| writer.caller.thread_id == thread_id)
+    pub(super) fn contains_thread(&self, thread_id: u32) -> bool {
+        self.0.iter().any(|(writer, _)| writer.thread_id == thread_id)
     }
 
-    pub(crate) fn contains(&self, caller: Caller) -> bool {
-        self.0.len() > MAX_WRITER_COUNT || self.0.iter().any(|writer| writer.matches_caller(caller))
+    /// Returns whether `caller`, of the process `process_id`, may belong to the process of a writer.
+    ///
+    /// The thread ID identifies a writer that has unshared its descriptor table since. A lock owner
+    /// is derived from the table's address, which the kernel reuses after the writer's exit.
+    pub(super) fn contains(&self, caller: Caller, process_id: Option<u32>) -> bool {
+        self.0.len() > MAX_WRITER_COUNT
+            || self.0.iter().any(|(writer, writer_process_id)| {
+                (writer.thread_id == caller.thread_id && caller.thread_id != 0)
+                    || (writer.lock_owner.is_none_or(|it| Some(it) == caller.lock_owner)
+                        && writer_process_id
+                            .zip(process_id)
+                            .is_none_or(|(own, other)| own == other))
+            })
     }
 }

@@ -1,0 +1,406 @@
+//! Open file descriptions: what each may have seen, and what a file lock does to it.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use fuser::{Errno, FopenFlags};
+use heronfs_client::{DirectoryReservation, Entry, File, LEASE_DURATION, LockMode, VersionId};
+use heronfs_proto::BootTime;
+use rustix::fs::OFlags;
+
+use super::{DraftKind, InodeState, Link, Output, Readership};
+use crate::errno::Result;
+use crate::lock_table::Lock;
+use crate::processes::{Opener, ThreadProgress};
+
+/// SQLite locks only these bytes of a database.
+const SQLITE_LOCK_BYTES: Range<u64> = 0x4000_0000..0x4000_0200;
+/// A `read` of cached pages ends within this time.
+const MAX_READ_DURATION: Duration = Duration::from_millis(500);
+
+/// One open file description, which its duplicates and mappings share.
+pub(crate) struct Handle {
+    /// The thread that called `open`, or 0 outside the daemon's PID namespace.
+    pub opener_id: u32,
+    /// The process of that thread, or 0 if it is unknown.
+    pub process_id: u32,
+    /// Those of the `open`, with `O_CREAT` only if it has created the file.
+    flags: OFlags,
+    pub(super) view: View,
+    pub(super) usage: Usage,
+    pub(super) lock_use: LockUse,
+    /// The error of a commit that may have included its writes, or of the loss of its lock.
+    pub(super) error: Option<Errno>,
+    /// The oldest version that its process can have seen, until its first lock request.
+    observed_version: Option<ObservedVersion>,
+    /// The version's file with a read-ahead of its own.
+    pub(super) reader: Option<File>,
+    /// The range and the time of its last read that has failed with `EIO`.
+    pub(super) failed_read: Option<(Range<u64>, BootTime)>,
+}
+
+/// How the bytes that a handle may have returned relate to the content.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum View {
+    Current,
+    /// Only the present draft has some of them.
+    Draft,
+    /// A lock has moved the inode to other bytes. Its reads and edits fail until it gets a lock too.
+    Outdated,
+    /// They were moved or discarded, so its reads and edits fail.
+    Stale,
+}
+
+/// The accesses of a handle that have sent a request. That of a cached page by a mapping or `sendfile` sends none.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Usage {
+    None,
+    /// A write at an offset, or a copy from it.
+    Positioned,
+    /// The load of a page without a `read`.
+    Paged,
+    /// One `read`, which has begun at this time.
+    OneRead(BootTime),
+    Reads,
+}
+
+/// The furthest that any lock request of a handle has come. A change under its lock resets this.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum LockUse {
+    None,
+    Requested,
+    Granted,
+}
+
+/// A version that a process can have seen without a lock.
+#[derive(Clone, Copy)]
+pub(crate) struct ObservedVersion {
+    version: VersionId,
+    is_empty: bool,
+}
+
+impl From<&Entry> for ObservedVersion {
+    fn from(entry: &Entry) -> Self {
+        Self { version: entry.version, is_empty: entry.size == 0 }
+    }
+}
+
+impl ObservedVersion {
+    /// Returns whether `change`, from [`InodeState::get_remote_change`], has changed the content since.
+    pub(crate) fn precedes(self, change: Self) -> bool {
+        change.version > self.version && !(self.is_empty && change.is_empty)
+    }
+}
+
+/// Returns whether an `open` with `flags` can write, or creates or truncates the file.
+pub(crate) fn is_writing(flags: OFlags) -> bool {
+    flags.intersects(OFlags::WRONLY | OFlags::RDWR | OFlags::TRUNC | OFlags::CREATE)
+}
+
+impl Handle {
+    pub(crate) fn new(
+        flags: OFlags,
+        opener_id: u32,
+        process_id: u32,
+        observed_version: Option<ObservedVersion>,
+    ) -> Self {
+        let (view, usage, lock_use) = (View::Current, Usage::None, LockUse::None);
+        let (error, reader, failed_read) = (None, None, None);
+        Self {
+            opener_id,
+            process_id,
+            flags,
+            view,
+            usage,
+            lock_use,
+            error,
+            observed_version,
+            reader,
+            failed_read,
+        }
+    }
+
+    pub(crate) fn is_readable(&self) -> bool {
+        !self.flags.contains(OFlags::WRONLY)
+    }
+
+    pub(crate) fn is_writer(&self) -> bool {
+        is_writing(self.flags)
+    }
+
+    /// Returns whether it permits a writable shared mapping.
+    pub(crate) fn can_modify_pages(&self) -> bool {
+        self.is_readable() && self.is_writer()
+    }
+
+    /// Returns whether it was opened with `O_SYNC` or `O_DSYNC`.
+    pub(crate) fn is_synchronous(&self) -> bool {
+        self.flags.intersects(OFlags::SYNC)
+    }
+
+    pub(super) fn refuses_reads(&self) -> bool {
+        self.view >= View::Outdated || self.error.is_some()
+    }
+
+    /// An `fcntl` lock counts for all handles that its process has opened.
+    fn is_covered(&self, handle_id: u64, lock: &Lock) -> bool {
+        handle_id == lock.handle_id
+            || (lock.holder.is_record()
+                && lock.process_id != 0
+                && lock.process_id == self.process_id)
+    }
+}
+
+impl InodeState {
+    /// Fails if the first commit of a new file has failed since the lookup of an `open` with `flags`.
+    pub(crate) fn check_open(&self, flags: OFlags) -> Result<()> {
+        let is_lost = self.creation.is_some() && self.draft.is_none();
+        if is_lost && !flags.contains(OFlags::CREATE) { Err(Errno::ESTALE) } else { Ok(()) }
+    }
+
+    fn truncate_at_open(
+        &mut self,
+        handle_id: u64,
+        flags: OFlags,
+        (opener, progress): (Opener, ThreadProgress),
+    ) {
+        self.delay_padded_pages(progress);
+        self.record_resize(0);
+        if self.has_writers() {
+            self.kernel_cache.truncated_at = Some(self.now);
+        }
+        let is_truncating = flags.contains(OFlags::TRUNC);
+        let kind = if is_truncating { DraftKind::Replacement } else { DraftKind::Append };
+        let draft = self.record_change(kind, 0);
+        draft.spooled_bytes = 0;
+        draft.openers.insert(handle_id, opener);
+    }
+
+    pub(crate) fn reserve_directory(&mut self, reservation: Option<DirectoryReservation>) {
+        if let Some(draft) = &mut self.draft {
+            draft.directory_reservation = reservation;
+        }
+    }
+
+    /// Returns the flags of the reply. `opener` is present if the `open` creates or truncates the file, and
+    /// `has_record_locks` says whether that has an `fcntl` lock.
+    pub(crate) fn open_handle(
+        &mut self,
+        handle_id: u64,
+        mut handle: Handle,
+        opener: Option<(Opener, ThreadProgress)>,
+        has_record_locks: bool,
+    ) -> FopenFlags {
+        if let Some(opener) = opener {
+            self.truncate_at_open(handle_id, handle.flags, opener);
+        }
+        let mut flags = FopenFlags::FOPEN_KEEP_CACHE;
+        // The page cache would split an append at a page boundary. A synchronous one needs it, because
+        // only there an `fsync` shows the end of the system call.
+        let only_appends = handle.flags.contains(OFlags::WRONLY | OFlags::APPEND);
+        flags.set(FopenFlags::FOPEN_DIRECT_IO, only_appends && !handle.is_synchronous());
+        // Only a flush tells which process closes a descriptor, and so loses its POSIX locks.
+        flags.set(FopenFlags::FOPEN_NOFLUSH, !handle.is_writer() && !has_record_locks);
+        let is_readable = handle.is_readable();
+        if is_readable && self.has_draft_in_pages() {
+            handle.view = View::Draft;
+        }
+        self.handles.insert(handle_id, handle);
+        if is_readable {
+            self.readership = self.readership.max(Readership::Any);
+            if self.pages.served_bytes > 0 {
+                self.extend_page_lease(self.validated_at + LEASE_DURATION);
+            }
+        }
+        flags
+    }
+
+    /// Follows the last `close` and the last `munmap` of `handle_id`.
+    pub(crate) fn release_handle(&mut self, handle_id: u64) -> Option<Handle> {
+        let handle = self.handles.remove(&handle_id);
+        if let Some(draft) = &mut self.draft {
+            draft.openers.remove(&handle_id);
+        }
+        if !self.has_writers() {
+            self.writers = Default::default();
+        }
+        // The pages stay for the next open.
+        if !self.has_readers() && std::mem::take(&mut self.pages.deadline) != BootTime::ZERO {
+            self.outputs.push(Output::CancelDeadline);
+        }
+        self.file.take_if(|_| self.handles.is_empty());
+        handle
+    }
+
+    pub(crate) fn find_handle(&self, handle_id: u64) -> Option<&Handle> {
+        self.handles.get(&handle_id)
+    }
+
+    pub(crate) fn iter_handles(&self) -> impl Iterator<Item = (u64, &Handle)> {
+        self.handles.iter().map(|(&handle_id, handle)| (handle_id, handle))
+    }
+
+    /// Fails with the error of a commit that `handle_id` must report.
+    pub(crate) fn check_handle(&self, handle_id: u64) -> Result<()> {
+        self.handles.get(&handle_id).ok_or(Errno::EBADF)?.error.map_or(Ok(()), Err)
+    }
+
+    /// Precedes a change through `handle_id` that depends on the version.
+    pub(crate) fn check_edit(&self, handle_id: u64) -> Result<()> {
+        self.check_handle(handle_id)?;
+        if self.handles[&handle_id].refuses_reads() { Err(Errno::ESTALE) } else { Ok(()) }
+    }
+
+    /// Precedes a read through `handle_id`. SQLite would report `EIO` as a corrupt database.
+    pub(super) fn get_reading_handle(&mut self, handle_id: u64) -> Result<&mut Handle> {
+        let result = self.check_edit(handle_id);
+        result.map_err(|errno| if errno == Errno::EIO { Errno::ESTALE } else { errno })?;
+        self.handles.get_mut(&handle_id).ok_or(Errno::EBADF)
+    }
+
+    pub(super) fn record_usage(&mut self, handle_id: u64, usage: Usage) {
+        self.handles.entry(handle_id).and_modify(|handle| handle.usage = handle.usage.max(usage));
+    }
+
+    pub(crate) fn has_readers(&self) -> bool {
+        self.handles.values().any(Handle::is_readable)
+    }
+
+    pub(crate) fn has_had_reader(&self) -> bool {
+        self.readership > Readership::None
+    }
+
+    pub(crate) fn has_writers(&self) -> bool {
+        self.handles.values().any(|handle| handle.is_writer() && handle.error.is_none())
+    }
+
+    /// Follows a change by which a cached page has bytes of the draft. Every readable handle can reach it.
+    pub(super) fn expose_draft(&mut self) {
+        for handle in self.handles.values_mut().filter(|handle| handle.is_readable()) {
+            handle.view = handle.view.max(View::Draft);
+        }
+    }
+
+    /// Follows the loss of the draft's bytes at their offsets, or of every byte if `is_total`.
+    pub(super) fn invalidate_views(&mut self, is_total: bool) {
+        for handle in self.handles.values_mut().filter(|it| is_total || it.view == View::Draft) {
+            handle.view = View::Stale;
+        }
+        self.outputs.push(Output::DropPages);
+    }
+
+    /// Precedes the move to other bytes. `locks` are those on the file.
+    pub(super) fn mark_handles_outdated(&mut self, locks: &[Lock]) {
+        let has_pages = self.pages.served_bytes > 0;
+        for handle in self.handles.values_mut() {
+            if handle.usage > Usage::None || (has_pages && handle.is_readable()) {
+                handle.view = handle.view.max(View::Outdated);
+            }
+        }
+        // A handle that has a lock will not ask for one before its next access.
+        locks.iter().for_each(|lock| self.record_grant(lock, true));
+    }
+
+    /// If `handle` is a SQLite connection that has taken no lock yet, returns when it has read the header. It
+    /// takes a lock before any other access. Since version 3.31, its `open` has `O_NOFOLLOW`.
+    pub(super) fn find_header_read(&self, handle: &Handle) -> Option<BootTime> {
+        let Usage::OneRead(time) = handle.usage else { return None };
+        let has_flags = handle.flags & (OFlags::NOFOLLOW | OFlags::NONBLOCK) == OFlags::NOFOLLOW;
+        (has_flags && handle.lock_use == LockUse::None && self.readership == Readership::Sqlite)
+            .then_some(time)
+    }
+
+    /// Returns whether a handle that takes no locks has seen another version.
+    pub(super) fn has_outdated_reader(&self) -> bool {
+        self.handles.values().any(|handle| {
+            (handle.view, handle.lock_use) == (View::Outdated, LockUse::None)
+                && handle.is_readable()
+                && self.find_header_read(handle).is_none()
+        })
+    }
+
+    /// Returns whether a new page could reach a handle that has seen other bytes. Its `read` asks the
+    /// daemon first, and fails, but it can start a mapping, `sendfile` or `splice` without a request.
+    pub(super) fn must_withhold_pages(&self) -> bool {
+        self.has_outdated_reader()
+            || self.handles.values().any(|it| it.view == View::Stale && it.is_readable())
+    }
+
+    /// Returns whether the only `read` of an outdated handle is so recent that it may still be copying
+    /// pages, if it is not SQLite's.
+    pub(super) fn may_have_unfinished_read(&self) -> bool {
+        let outdated = self.handles.values().filter(|handle| handle.view == View::Outdated);
+        outdated
+            .filter_map(|it| self.find_header_read(it))
+            .any(|time| self.now - time < MAX_READ_DURATION)
+    }
+
+    /// Returns whether a lookup may return this inode for its version.
+    pub(crate) fn accepts_new_readers(&self) -> bool {
+        !self.must_withhold_pages() && self.get_excess_range().is_none()
+    }
+
+    /// Returns whether a grant may make this inode the result of lookups.
+    pub(crate) fn can_be_preferred(&self) -> bool {
+        self.link == Link::Linked && !self.must_withhold_pages()
+    }
+
+    /// Returns the last change of the content by another client.
+    pub(crate) fn get_remote_change(&self) -> ObservedVersion {
+        ObservedVersion { version: self.last_remote_version, is_empty: self.entry.size == 0 }
+    }
+
+    /// Follows the arrival of a request for `lock`. For the first one of its handle, returns the
+    /// oldest version that its process can have seen.
+    pub(crate) fn record_lock_request(&mut self, lock: &Lock) -> Result<Option<ObservedVersion>> {
+        let Range { start, end } = SQLITE_LOCK_BYTES;
+        if lock.holder.is_record() && start <= lock.range.start && lock.range.end <= end {
+            self.readership = Readership::Sqlite;
+        }
+        self.check_handle(lock.handle_id)?;
+        let handle = self.handles.get_mut(&lock.handle_id).ok_or(Errno::EBADF)?;
+        handle.lock_use = handle.lock_use.max(LockUse::Requested);
+        Ok(handle.observed_version.take())
+    }
+
+    /// Lets the handles that `lock` covers continue in the known version, unless `had_lock`: a holder
+    /// that has had a lock all along expects no change.
+    pub(crate) fn record_grant(&mut self, lock: &Lock, had_lock: bool) {
+        for (_, handle) in self.handles.iter_mut().filter(|(id, it)| it.is_covered(**id, lock)) {
+            handle.lock_use = LockUse::Granted;
+            match handle.view {
+                View::Outdated if had_lock => {
+                    (handle.lock_use, handle.usage) = (LockUse::None, Usage::Reads);
+                }
+                View::Outdated if self.draft.is_some() && handle.is_readable() => {
+                    handle.view = View::Draft;
+                }
+                View::Outdated => handle.view = View::Current,
+                _ => {}
+            }
+        }
+    }
+
+    /// Returns whether every handle can read once `lock` is granted.
+    pub(crate) fn is_readable_after_grant(&self, lock: &Lock) -> bool {
+        self.link != Link::Removed
+            && self.iter_handles().all(|(handle_id, handle)| match handle.view {
+                _ if handle.error.is_some() => false,
+                View::Outdated => handle.is_covered(handle_id, lock),
+                view => view != View::Stale,
+            })
+    }
+
+    /// Follows the loss of the index lock of `mode`. Fails the handles that `locks` cover, and after an
+    /// exclusive lock every writer.
+    pub(crate) fn fail_holders(&mut self, mode: Option<LockMode>, locks: &[Lock]) {
+        for (&handle_id, handle) in &mut self.handles {
+            if (mode == Some(LockMode::Exclusive) && handle.is_writer())
+                || locks.iter().any(|lock| handle.is_covered(handle_id, lock))
+            {
+                handle.error.get_or_insert(Errno::EIO);
+            }
+        }
+        self.outputs.push(Output::DropPages);
+    }
+}
