@@ -21,8 +21,8 @@ pub enum Error {
     /// There was no progress within the timeout. The text names the cause.
     #[error("unavailable: {0}")]
     Unavailable(String),
-    /// Too few of the peers that should store a chunk have space. The text names the last refusal.
-    #[error("unavailable: the cluster is full: {0}")]
+    /// Too few of the peers that should store a chunk have space. The text names them, or the last refusal.
+    #[error("unavailable: {0}")]
     ClusterFull(String),
     /// The index discarded an upload that had no keep-alive for too long. Upload the content again.
     #[error("unavailable: {}", IndexError::UploadExpired(*.0))]

@@ -1,17 +1,31 @@
-//! An estimate of the cluster's free space from the view of one peer.
+//! An estimate of the cluster's usable space: what writes can store until the first is refused.
 
 use std::cmp::Reverse;
-use std::iter::once;
+use std::collections::BTreeMap;
 
-use heronfs_proto::MIN_COPIES;
 use heronfs_proto::admin::PeerSummary;
+use heronfs_proto::ring::PeerInfo;
+use heronfs_proto::{Incarnation, MIN_COPIES, PeerId, RingKey};
 use heronfs_replica::get_upload_room_bytes;
-use heronfs_ring::NEAR_NEIGHBORS_PER_SIDE;
+use heronfs_ring::{SWARM_PEERS_PER_SIDE, View, list_swarms};
 
 use crate::{Client, Result};
 
+/// The model of the ring is filled in this many steps, which gives an error of at most 2%.
+const FILL_STEP_COUNT: u32 = 64;
+
 impl Client {
-    /// Returns how many bytes of files the live peers can still store with all their copies.
+    /// Returns how many bytes of files `peers`, which are all live peers, can still store with all
+    /// their copies. That is less than their free space if one part of the ring is full before the others.
+    pub fn estimate_usable_bytes<'a>(
+        &self,
+        peers: impl IntoIterator<Item = &'a PeerSummary>,
+    ) -> u64 {
+        compute_usable_bytes(peers.into_iter().map(describe_peer), self.parameters().target_copies)
+            as u64
+    }
+
+    /// Like [`Self::estimate_usable_bytes`], with a single request.
     ///
     /// No peer knows the total. Above 40 peers it is extrapolated from the neighbors of one seed,
     /// with a standard error of about 16% if the peers are alike.
@@ -25,34 +39,115 @@ impl Client {
     }
 }
 
-fn extrapolate_free_bytes(peer: &PeerSummary, neighbors: &[PeerSummary], target_copies: u8) -> u64 {
-    let get_key = |peer: &PeerSummary| peer.contact.peer_id.ring_key();
-    let mut sample = Vec::from_iter(neighbors);
-    let mut ring_share = 1.0;
-    if sample.len() >= 2 * NEAR_NEIGHBORS_PER_SIDE {
-        // The long links are in the middle.
-        sample.sort_by_key(|neighbor| get_key(peer).clockwise_distance_to(get_key(neighbor)));
-        sample.drain(NEAR_NEIGHBORS_PER_SIDE..sample.len() - NEAR_NEIGHBORS_PER_SIDE);
-        let last = sample.remove(NEAR_NEIGHBORS_PER_SIDE - 1);
-        let first = sample.remove(NEAR_NEIGHBORS_PER_SIDE - 1);
-        ring_share = get_key(first).clockwise_distance_to(get_key(last)) as f64 / u64::MAX as f64;
+fn describe_peer(summary: &PeerSummary) -> PeerInfo {
+    PeerInfo {
+        retiring: summary.is_retiring,
+        used_bytes: summary.used_bytes,
+        capacity_bytes: summary.capacity_bytes,
+        extra_position_count: summary.extra_position_count,
+        ..PeerInfo::new(summary.contact, Incarnation(0))
     }
-    let copy_count = usize::from(target_copies).min(sample.len() + 1);
-    let receivers = sample.into_iter().chain(once(peer)).filter(|it| !it.is_retiring);
-    let room_bytes = receivers.map(|it| get_upload_room_bytes(it.used_bytes, it.capacity_bytes));
-    let mut room_bytes = Vec::from_iter(room_bytes);
+}
+
+/// Treats the positions around `peer` as a ring of their own, each with its share of its peer's space.
+fn extrapolate_free_bytes(peer: &PeerSummary, neighbors: &[PeerSummary], target_copies: u8) -> u64 {
+    let view = View::from_peers(describe_peer(peer), neighbors.iter().map(describe_peer));
+    let peers = view.list_peers().map(|peer| PeerInfo::clone(peer));
+    let Some((first_key, last_key)) = view.get_near_range() else {
+        return compute_usable_bytes(peers, target_copies) as u64;
+    };
+    let span = first_key.clockwise_distance_to(last_key);
+    let is_inside = |key: &RingKey| (1..span).contains(&first_key.clockwise_distance_to(*key));
+    let scale_peer = |(index, mut peer): (usize, PeerInfo)| {
+        let positions = peer.get_positions();
+        let inside_count = positions.list_keys().filter(is_inside).count();
+        peer.extra_position_count = inside_count.checked_sub(1)? as u8;
+        for bytes in [&mut peer.used_bytes, &mut peer.capacity_bytes] {
+            *bytes = *bytes / positions.count() as u64 * inside_count as u64;
+        }
+        peer.contact.peer_id = PeerId::from_public_key(&index.to_le_bytes());
+        Some(peer)
+    };
+    let sample_bytes =
+        compute_usable_bytes(peers.enumerate().filter_map(scale_peer), target_copies);
+    (sample_bytes * (u64::MAX as f64 / span as f64)) as u64
+}
+
+fn compute_usable_bytes(peers: impl Iterator<Item = PeerInfo>, target_copies: u8) -> f64 {
+    let peers = BTreeMap::from_iter(peers.filter(|it| !it.retiring).map(|it| (it.peer_id(), it)));
+    let get_room = |peer: &PeerInfo| get_upload_room_bytes(peer.used_bytes, peer.capacity_bytes);
+    let room_bytes = Vec::from_iter(peers.values().map(get_room));
+    let copy_count = usize::from(target_copies).min(peers.len()).max(1);
+    let mut limit_bytes = compute_total_limit(room_bytes.clone(), copy_count);
+    if peers.len() <= 2 * SWARM_PEERS_PER_SIDE {
+        return limit_bytes;
+    }
+    let peer_ids = Vec::from_iter(peers.keys().copied());
+    let swarms =
+        Vec::from_iter(list_swarms(peers.into_values()).into_iter().map(|(range, ids)| {
+            let key_share = range.after.clockwise_distance_to(range.last) as f64 / u64::MAX as f64;
+            (key_share, Vec::from_iter(ids.iter().filter_map(|id| peer_ids.binary_search(id).ok())))
+        }));
+    // A refusal in the first steps is located again with shorter ones.
+    loop {
+        let step_bytes = limit_bytes / f64::from(FILL_STEP_COUNT);
+        let step_count = count_accepted_steps(&swarms, &room_bytes, step_bytes, copy_count);
+        limit_bytes = step_bytes * f64::from(step_count);
+        if step_count == 0 || step_count > FILL_STEP_COUNT * 3 / 4 {
+            return limit_bytes;
+        }
+    }
+}
+
+/// Returns the bytes that fit if every peer can store every key.
+fn compute_total_limit(mut room_bytes: Vec<u64>, copy_count: usize) -> f64 {
     room_bytes.sort_unstable_by_key(|&bytes| Reverse(bytes));
     let sum_room = |skipped_count: u8| {
         room_bytes.iter().skip(skipped_count.into()).map(|&bytes| bytes as f64).sum::<f64>()
     };
     // Each of the largest peers takes one of the copies that a write needs, and the others the rest.
     let limits = (1..MIN_COPIES).map(|count| sum_room(count) / f64::from(MIN_COPIES - count));
-    (limits.fold(sum_room(0) / copy_count as f64, f64::min) / ring_share) as u64
+    limits.fold(sum_room(0) / copy_count as f64, f64::min)
+}
+
+/// Writes `step_bytes` evenly over the keys, again and again, and returns the number of steps that
+/// begin with space on 3 members of every swarm. Each of `swarms` has its share of the keys, and the
+/// indexes of its members in `room_bytes`.
+fn count_accepted_steps(
+    swarms: &[(f64, Vec<usize>)],
+    room_bytes: &[u64],
+    step_bytes: f64,
+    copy_count: usize,
+) -> u32 {
+    let mut rooms = Vec::from_iter(room_bytes.iter().map(|&bytes| bytes as f64));
+    let mut receivers = Vec::new();
+    for step_index in 0..FILL_STEP_COUNT {
+        let previous_rooms = rooms.clone();
+        for (key_share, members) in swarms {
+            receivers.clear();
+            receivers
+                .extend(members.iter().map(|&it| (it, previous_rooms[it])).filter(|it| it.1 > 0.0));
+            if receivers.len() < MIN_COPIES.into() {
+                return step_index;
+            }
+            // The copies go to the members in proportion to their space, but at most one to each.
+            receivers.sort_unstable_by(|left, right| right.1.total_cmp(&left.1));
+            let mut remaining_room: f64 = receivers.iter().map(|(_, room)| room).sum();
+            let mut remaining_copies = copy_count as f64;
+            for &(index, room) in &receivers {
+                let copies = (remaining_copies * room / remaining_room.max(room)).min(1.0);
+                rooms[index] -= copies * key_share * step_bytes;
+                (remaining_copies, remaining_room) =
+                    (remaining_copies - copies, remaining_room - room);
+            }
+        }
+    }
+    FILL_STEP_COUNT
 }
 
 #[cfg(test)]
 mod tests {
-    use heronfs_proto::{Contact, PeerId};
+    use heronfs_proto::Contact;
 
     use super::*;
 
@@ -81,10 +176,19 @@ mod tests {
 
     #[test]
     fn small_cluster_is_summed_exactly() {
-        for (peer_count, expected_bytes) in [(3, 600), (6, 600), (40, 4000)] {
+        for (peer_count, expected_bytes) in [(3, 600), (6, 600), (20, 2000)] {
             let peers = build_ring(peer_count);
             assert_eq!(extrapolate_free_bytes(&peers[0], &peers[1..], 6), expected_bytes);
         }
+    }
+
+    #[test]
+    fn known_ring_is_not_extrapolated() {
+        let peers = build_ring(40);
+        let estimates =
+            Vec::from_iter(peers.iter().map(|it| extrapolate_free_bytes(it, &peers, 6)));
+        assert!(estimates.iter().all(|&bytes| bytes == estimates[0]), "{estimates:?}");
+        assert!((3700..=4000).contains(&estimates[0]), "{estimates:?}");
     }
 
     #[test]
@@ -101,6 +205,43 @@ mod tests {
         }
     }
 
+    /// Returns 200 empty peers, of which 10 are 50 times larger and have `extra_position_count`.
+    fn build_ring_with_servers(extra_position_count: u8) -> Vec<PeerSummary> {
+        let mut peers = build_ring(200);
+        for (index, peer) in peers.iter_mut().enumerate() {
+            (peer.used_bytes, peer.capacity_bytes) = (0, 1_000_000);
+            if index % 37 < 2 && index < 185 {
+                (peer.capacity_bytes, peer.extra_position_count) =
+                    (50_000_000, extra_position_count);
+            }
+        }
+        peers
+    }
+
+    #[test]
+    fn space_of_servers_is_usable_only_with_their_positions() {
+        let total_bytes = 690_000_000.0 * 0.9 / 6.0;
+        let [single, several] = [0, 13].map(|extra_position_count| {
+            let peers = build_ring_with_servers(extra_position_count);
+            compute_usable_bytes(peers.iter().map(describe_peer), 6) / total_bytes
+        });
+        assert!((0.25..0.45).contains(&single), "the usable share is {single}");
+        assert!((0.9..=1.0).contains(&several), "the usable share is {several}");
+        let peers = build_ring_with_servers(13);
+        let estimates = peers.iter().map(|peer| extrapolate_free_bytes(peer, &peers, 6) as f64);
+        let mean_ratio = estimates.sum::<f64>() / 200.0 / total_bytes;
+        assert!((0.7..1.2).contains(&mean_ratio), "the mean ratio is {mean_ratio}");
+    }
+
+    #[test]
+    fn one_full_swarm_leaves_no_usable_space() {
+        let mut peers = build_ring(200);
+        peers[..17].iter_mut().for_each(|peer| peer.used_bytes = 1000);
+        assert!(compute_usable_bytes(peers.iter().map(describe_peer), 6) > 100.0);
+        peers[17].used_bytes = 1000;
+        assert_eq!(compute_usable_bytes(peers.iter().map(describe_peer), 6), 0.0);
+    }
+
     #[test]
     fn large_cluster_is_estimated_without_bias_from_near_neighbors() {
         let peers = build_ring(4000);
@@ -111,7 +252,8 @@ mod tests {
         }));
         let mean_ratio = ratios.iter().sum::<f64>() / 4000.0;
         let variance = ratios.iter().map(|ratio| (ratio - 1.0).powi(2)).sum::<f64>() / 4000.0;
-        assert!((mean_ratio - 1.0).abs() < 0.02, "the mean ratio is {mean_ratio}");
+        // Swarms differ in their share of the keys, so the first is full a little before the others.
+        assert!((mean_ratio - 0.95).abs() < 0.02, "the mean ratio is {mean_ratio}");
         assert!(variance.sqrt() < 0.2, "the variance is {variance}");
     }
 }

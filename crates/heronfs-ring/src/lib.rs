@@ -19,7 +19,7 @@ pub use heronfs_proto::ring::{PeerInfo, RingMessage};
 pub use output::{ConnectionFailure, DownReason, RingEvent, RingOutput};
 pub use position_choice::{POSITION_SURPLUS_TIMEOUT, PositionChoice};
 pub use ring::{Ring, RingConfig};
-pub use swarm::Swarm;
+pub use swarm::{Swarm, list_swarms};
 pub use view::View;
 
 /// The number of nearest live peers on each side that are neighbors.

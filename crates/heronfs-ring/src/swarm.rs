@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use heronfs_proto::PeerId;
+use heronfs_proto::replica::KeyRange;
 use heronfs_proto::ring::PeerInfo;
 
 use crate::points::{PeerIndex, Points, Side};
@@ -19,6 +20,18 @@ pub struct Swarm<'a> {
     /// The first `member_count` are the members, in the order of [`Self::list_members`].
     members: [PeerIndex; 2 * SWARM_PEERS_PER_SIDE],
     member_count: usize,
+}
+
+/// Returns each range between two adjacent positions of the whole ring `peers`, with its members.
+pub fn list_swarms(peers: impl IntoIterator<Item = PeerInfo>) -> Vec<(KeyRange, Vec<PeerId>)> {
+    let points = Points::from_peers(peers.into_iter().map(Arc::new).collect());
+    let keys = Vec::from_iter(points.list_points(0, Side::Clockwise).map(|point| point.get_key()));
+    let describe_swarm = |index| {
+        let after = keys[(index + keys.len() - 1) % keys.len()];
+        let member_ids = Swarm::new(&points, index).list_members().map(|peer| peer.peer_id());
+        (KeyRange { after, last: keys[index] }, member_ids.collect())
+    };
+    (0..keys.len()).map(describe_swarm).collect()
 }
 
 impl<'a> Swarm<'a> {

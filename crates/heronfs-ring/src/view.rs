@@ -159,6 +159,12 @@ impl View {
         })
     }
 
+    /// Returns the keys of the two farthest near neighbors around the local peer's ID, between which it
+    /// knows every position, or `None` if it knows the whole ring.
+    pub fn get_near_range(&self) -> Option<(RingKey, RingKey)> {
+        self.windows[0].get_range()
+    }
+
     /// Returns for each local position the keys from the previous position of any peer to it.
     pub fn list_nearest_ranges(&self) -> impl Iterator<Item = KeyRange> {
         self.windows.iter().map(|window| {

@@ -13,6 +13,7 @@ use heronfs_proto::transfer::UploadFailure;
 use heronfs_proto::{
     BootTime, Capability, ChunkBitmap, ChunkId, Contact, Hash, MIN_COPIES, SegmentId,
 };
+use heronfs_ring::SWARM_PEERS_PER_SIDE;
 use heronfs_routing::{
     CallId, CallSet, IndexCall, Lookup, Output, Procedure, Router, RoutingError,
 };
@@ -251,7 +252,11 @@ impl BlobUpload {
                     error,
                     UploadError::TooFewHolders { failure: Some(UploadFailure::NoSpace), .. }
                 );
-                self.record_failure(now, error.to_string(), is_full);
+                let cause = match is_full {
+                    true => format!("{}: {error}", describe_full_part(chunk_id.segment_id())),
+                    false => error.to_string(),
+                };
+                self.record_failure(now, cause, is_full);
                 self.candidates.remove(&chunk_id.segment_id());
                 self.queue_chunk(chunk_id, self.draw_retry_time(now));
             }
@@ -321,7 +326,7 @@ impl BlobUpload {
             });
             match enough_peers {
                 Ok(peers) if is_swarm => {
-                    let cause = format!("fewer than {MIN_COPIES} live peers have free space");
+                    let cause = describe_space_shortage(segment_id, peers.as_deref());
                     self.record_failure(now, cause, peers.is_some());
                 }
                 Ok(Some(peers)) => drop(self.candidates.insert(segment_id, peers.into())),
@@ -504,5 +509,28 @@ impl Procedure for BlobUpload {
 
     fn poll_output(&mut self) -> Option<Output<Self::Outcome>> {
         self.calls.poll_output()
+    }
+}
+
+fn describe_full_part(segment_id: SegmentId) -> String {
+    format!("the part of the ring around key {:016x} is full", segment_id.ring_key().0)
+}
+
+/// Explains a placement with too few peers. `members` is the swarm, unless that is too small itself.
+fn describe_space_shortage(segment_id: SegmentId, members: Option<&[Contact]>) -> String {
+    let cause = format!("fewer than {MIN_COPIES} live peers have free space");
+    match members {
+        None => cause,
+        Some(members) if members.len() < 2 * SWARM_PEERS_PER_SIDE => {
+            format!("the cluster is full: {cause}")
+        }
+        Some(members) => format!(
+            "{}: of the {} peers that store it, such as {} and {}, fewer than {MIN_COPIES} have \
+             free space; `heronfs peers` lists the space of each",
+            describe_full_part(segment_id),
+            members.len(),
+            members[0].address,
+            members[1].address
+        ),
     }
 }

@@ -30,8 +30,13 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// Starts `peer_count` peers, and writes the data of all the peers of `options`.
-    pub fn start(options: &Options, peer_count: usize, report: &mut Report) -> Result<Self> {
+    /// Starts `peer_count` peers, calls `prepare`, and writes the data of all the peers of `options`.
+    pub fn start(
+        options: &Options,
+        peer_count: usize,
+        report: &mut Report,
+        prepare: impl FnOnce(&LocalCluster) -> Result<()>,
+    ) -> Result<Self> {
         let directory =
             tempfile::Builder::new().prefix("heronfs-bench-").tempdir_in(&options.directory)?;
         let program = fs::canonicalize(&options.program)
@@ -48,6 +53,7 @@ impl Cluster {
             start_time.elapsed()
         );
 
+        prepare(&local)?;
         let chunks_per_file = ChunkSize::MIN.count_chunks(options.file_bytes.into()) as usize;
         let file_count = (options.peers * options.chunks_per_peer)
             .div_ceil(usize::from(MAX_COPIES) * chunks_per_file);
@@ -93,6 +99,17 @@ impl Cluster {
 
     pub fn list_live_peers(&self) -> Vec<&LocalPeer> {
         self.local.peers().iter().filter(|peer| peer.is_live()).collect()
+    }
+
+    /// Returns the usable space according to the statuses of all peers, and to that of one seed.
+    pub fn estimate_usable_bytes(&self) -> Result<[u64; 2]> {
+        let statuses = self.get_statuses(&self.list_live_peers())?;
+        let credential = Credential::load(self.local.admin_credential_path())?;
+        self.runtime.block_on(async {
+            let client = Client::new(&credential, ClientConfig::new(self.local.seeds().to_vec()))?;
+            let usable_bytes = client.estimate_usable_bytes(statuses.iter().map(|it| &it.summary));
+            Ok([usable_bytes, client.estimate_free_bytes().await?])
+        })
     }
 
     /// Asks each of `peers`, with a new client so that no connection stays open.

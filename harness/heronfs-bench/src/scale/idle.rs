@@ -18,19 +18,19 @@ const MAX_BYTES_PER_SECOND: f64 = 10_000.0;
 const MAX_RESTART_SECONDS: f64 = 2.0;
 
 /// Returns the CPU time of the current threads of `process`. Unlike `stat`, it counts nanoseconds.
-fn measure_cpu_seconds(process: &Process) -> Result<f64> {
+pub fn measure_cpu_seconds(process: &Process) -> Result<f64> {
     let statistics =
         process.tasks()?.filter_map(|task| task.and_then(|task| task.schedstat()).ok());
     Ok(statistics.map(|statistic| statistic.sum_exec_runtime as f64 / 1e9).sum())
 }
 
-fn measure_loopback_bytes() -> Result<f64> {
+pub fn measure_loopback_bytes() -> Result<f64> {
     let devices = procfs::net::dev_status()?;
     Ok(devices.get("lo").context("the host has no interface named lo")?.sent_bytes as f64)
 }
 
 /// Reports the median, and the maximum, which must not exceed `limit`.
-fn report_distribution(report: &mut Report, name: &str, mut values: Vec<f64>, limit: f64) {
+pub fn report_distribution(report: &mut Report, name: &str, mut values: Vec<f64>, limit: f64) {
     values.sort_by(f64::total_cmp);
     report.add_figure(&format!("{name}_median"), values[values.len() / 2]);
     report.check_figure(&format!("{name}_max"), values[values.len() - 1], limit);

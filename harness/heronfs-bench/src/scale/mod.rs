@@ -1,5 +1,6 @@
 //! Scenarios that run peer processes on loopback.
 
+mod capacity;
 mod cluster;
 mod growth;
 mod idle;
@@ -16,7 +17,7 @@ use cluster::Cluster;
 
 /// Runs peer processes on loopback, with 64 KiB chunks. Run it under `unshare --net`, with `lo` up,
 /// for the traffic figure to count only these peers.
-#[derive(Debug, Parser)]
+#[derive(Clone, Debug, Parser)]
 pub struct Options {
     /// The `heronfs` binary.
     #[arg(long, default_value = "target/release/heronfs")]
@@ -43,7 +44,7 @@ pub struct Options {
     scenario: Scenario,
 }
 
-#[derive(Debug, Subcommand)]
+#[derive(Clone, Debug, Subcommand)]
 enum Scenario {
     /// Reports the cost of an idle peer, and the duration of its restart.
     Idle,
@@ -59,13 +60,19 @@ enum Scenario {
     },
     /// Writes to 9 peers, adds the others under read load, and then kills the first 9.
     Growth,
+    /// Fills a cluster with some large peers until a write is refused, and then kills two of them. It
+    /// ignores `--chunks-per-peer` and `--file-bytes`.
+    Capacity(capacity::Servers),
 }
 
 pub fn run_scenario(options: &Options) -> anyhow::Result<()> {
     let mut report = Report::default();
     let is_growth = matches!(options.scenario, Scenario::Growth);
     let peer_count = if is_growth { growth::INITIAL_PEER_COUNT } else { options.peers };
-    let mut cluster = Cluster::start(options, peer_count, &mut report)?;
+    let mut cluster = match options.scenario {
+        Scenario::Capacity(servers) => servers.start_cluster(options, &mut report)?,
+        _ => Cluster::start(options, peer_count, &mut report, |_| Ok(()))?,
+    };
     let result = match options.scenario {
         Scenario::Idle => idle::measure_idle_peers(&cluster, options, &mut report),
         Scenario::Night { window_seconds, quiet_seconds } => {
@@ -81,6 +88,7 @@ pub fn run_scenario(options: &Options) -> anyhow::Result<()> {
             })
         }
         Scenario::Growth => growth::run_growth(&mut cluster, options, &mut report),
+        Scenario::Capacity(servers) => servers.run_capacity(&cluster, options, &mut report),
     };
     // The figures so far explain a failure, so they are reported with it.
     report.violations.extend(result.err().map(|error| format!("{error:#}")));
