@@ -121,8 +121,9 @@ impl Harness {
                 let job =
                     peers.find_map(|((service, _), peer)| Some((service.poll_disk_job()?, peer)));
                 let Some((job, peer)) = job else { return };
+                let (number, duration) = (job.number(), Duration::ZERO);
                 job.run();
-                self.deliver_input(peer, IndexInput::DiskJobFinished(Duration::ZERO));
+                self.deliver_input(peer, IndexInput::DiskJobFinished { number, duration });
                 continue;
             };
             match output {

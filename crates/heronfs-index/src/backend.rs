@@ -1,7 +1,8 @@
-//! The locations of the index database: a file, or memory with injectable faults.
+//! The locations of the index database: a state file and its write-ahead log, or memory with injectable faults.
 
 mod checksummed;
 mod file;
+mod log_file;
 mod memory;
 mod reserve;
 mod write_behind;
@@ -12,6 +13,9 @@ use std::ops::Range;
 pub(crate) use checksummed::{ChecksummedBackend, ReadAhead, is_read_error};
 pub use file::FileStorage;
 use heronfs_proto::consensus::AcceptedWrites;
+pub(crate) use log_file::{
+    Frame, LOG_BYTES, LOG_PAGE_COUNT, LogFile, LogMarker, count_frame_pages, read_frames,
+};
 pub use memory::MemoryStorage;
 use redb::StorageBackend;
 pub(crate) use write_behind::WriteBehindBackend;
@@ -26,12 +30,16 @@ pub trait IndexStorage: Send {
     fn open(&self) -> io::Result<Box<dyn IndexFile>>;
     /// Opens the existing file for reads, which needs no writable file system.
     fn open_read_only(&self) -> io::Result<Box<dyn IndexFile>>;
-    /// Removes a corrupt database, which is closed.
+    /// Removes a corrupt database, which is closed, and its log.
     fn discard(&self) -> io::Result<()>;
 }
 
-/// The open file of an index database.
+/// An open file of an index database. Its fsync includes [`Self::check_path`].
 pub trait IndexFile: StorageBackend {
+    /// Opens the write-ahead log beside this file. If `is_writable`, that is created if necessary.
+    fn open_log(&self, is_writable: bool) -> io::Result<Box<dyn IndexFile>>;
+    /// Fails if the file was deleted or replaced. An fsync would succeed, but no restart finds it.
+    fn check_path(&self) -> io::Result<()>;
     /// Makes the next read of `byte_range` come from the disk, unless it awaits an fsync.
     fn evict_cached_bytes(&self, byte_range: Range<u64>) -> io::Result<()>;
     /// Starts to load `byte_range` into the kernel's cache. It is only a hint.

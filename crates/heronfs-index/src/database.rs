@@ -2,9 +2,14 @@
 //!
 //! The service only queues transactions, which jobs run. A commit never waits for a write to the disk.
 //! Numbered syncs make all earlier writes durable, so the groups share each fsync.
+//!
+//! redb's state on the disk is always that of a checkpoint: it is complete up to one instant, and names
+//! the write-ahead log that continues it.
 
 mod discarded_tables;
 mod jobs;
+mod syncs;
+mod write_ahead_log;
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::io::ErrorKind;
@@ -21,24 +26,21 @@ use redb::{Builder, ReadTransaction, ReadableDatabase, WriteTransaction};
 pub(crate) use self::discarded_tables::{RawTable, TableDeletion, find_discarded_table};
 pub use self::jobs::{DatabaseJob, MAX_DATABASE_JOB_COUNT};
 pub(crate) use self::jobs::{FinishedJob, JobKind, Pending};
-use self::jobs::{JobQueue, Operation, SharedHandle};
+use self::jobs::{JobQueue, Operation, SharedHandle, run_operations};
+pub(crate) use self::syncs::SyncNumber;
+use self::syncs::{Syncs, replay_log};
 use crate::IndexStorage;
 use crate::backend::{ChecksummedBackend, ReadAhead, WriteBehindBackend, is_read_error};
 
 /// The limit of redb's page cache. Chunk reads displace the file from the kernel's cache, and a
 /// miss then waits behind them (`journal/index-disks.md`).
 const CACHE_BYTES: usize = 32 << 20;
-/// With this many pages in memory, a sync starts although nothing waits for one.
-const MAX_UNSYNCED_PAGE_COUNT: usize = 256;
 /// The range of the size of the entries that one transaction applies. The writes of all groups wait
 /// for it, so the size halves after each job that exceeds [`TARGET_WRITE_DURATION`].
 const APPLY_BYTES: Range<usize> = 4 << 10..256 << 10;
 const TARGET_WRITE_DURATION: Duration = Duration::from_millis(200);
 /// A file is up to this many times as long as its records, after growth beside an open Raft snapshot.
 const COMPACTION_RATIO: u64 = 16;
-
-/// Identifies one sync of the database. Later syncs have greater numbers.
-pub(crate) type SyncNumber = u64;
 
 pub(crate) type StorageResult<T = ()> = Result<T, StorageError>;
 
@@ -71,11 +73,13 @@ pub(crate) fn is_unreadable(error: &StorageError) -> bool {
 fn create_handle(backend: WriteBehindBackend) -> StorageResult<redb::Database> {
     let mut builder = Builder::new();
     builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
-    builder.create_with_backend(backend).map_err(convert_error)
+    let handle = builder.create_with_backend(backend.clone()).map_err(convert_error)?;
+    replay_log(&handle, &backend.file)?;
+    Ok(handle)
 }
 
-/// Calls `read` on the existing database in `storage`, and leaves the file unchanged. redb writes
-/// when it opens a database, and repairs one after a crash; those writes stay in memory.
+/// Calls `read` on the existing database in `storage`, and leaves its files unchanged. redb writes
+/// when it opens a database, and so do the repair and the replay after a crash. That stays in memory.
 pub(crate) fn read_without_writes<T>(
     storage: &dyn IndexStorage,
     read: impl FnOnce(&ReadTransaction) -> StorageResult<T>,
@@ -96,13 +100,7 @@ pub(crate) struct Database {
     pub(crate) reservations: RefCell<Vec<VolumeId>>,
     /// Whether [`TableDeletion`] has yet to look for a table.
     pub(crate) has_discarded_table: Cell<bool>,
-    is_sync_requested: Cell<bool>,
-    /// The last sync whose transaction has started, whose transaction has finished, whose flush has
-    /// started, and whose flush has finished.
-    last_started_sync: SyncNumber,
-    last_committed_sync: SyncNumber,
-    last_flushing_sync: SyncNumber,
-    last_finished_sync: SyncNumber,
+    syncs: RefCell<Syncs>,
     apply_limit: usize,
     /// Whether a group's state was deleted since the last compaction.
     pub(crate) is_compaction_due: bool,
@@ -116,11 +114,7 @@ impl Database {
             jobs: RefCell::default(),
             reservations: RefCell::default(),
             has_discarded_table: Cell::new(false),
-            is_sync_requested: Cell::new(false),
-            last_started_sync: 0,
-            last_committed_sync: 0,
-            last_flushing_sync: 0,
-            last_finished_sync: 0,
+            syncs: RefCell::default(),
             apply_limit: APPLY_BYTES.end,
             is_compaction_due: false,
         }
@@ -156,19 +150,25 @@ impl Database {
     }
 
     /// Waits for the running jobs, and closes the database. The next use opens it again and checks
-    /// its integrity.
-    pub(crate) fn close(&mut self) {
-        // No sync has covered the queued writes, so their loss equals that in a crash.
-        self.jobs.get_mut().clear();
+    /// its integrity. If `is_consistent`, no job and no call of a group has failed, and a last checkpoint
+    /// is tried. Otherwise the files stay as after a crash.
+    pub(crate) fn close(&mut self, is_consistent: bool) {
+        self.syncs.get_mut().clear();
         self.reservations.get_mut().clear();
-        (self.last_committed_sync, self.last_flushing_sync, self.last_finished_sync) =
-            (self.last_started_sync, self.last_started_sync, self.last_started_sync);
-        let Some((handle, backend)) = self.handle.take() else { return };
-        drop(handle.write().take());
-        if let Err(error) = backend.flush() {
-            tracing::debug!(%error, "the index database was not closed cleanly");
+        if let Some((handle, backend)) = self.handle.take() {
+            let handle = handle.write().take().expect("only `close` takes the handle");
+            let writes = self.jobs.get_mut().take_final_writes().filter(|_| is_consistent);
+            // redb makes every commit durable when it closes, also one that lacks its deferred writes.
+            if writes.is_none_or(|writes| run_operations(&handle, writes).is_err()) {
+                backend.stop_flushes();
+            }
+            drop(handle);
+            if let Err(error) = backend.flush() {
+                tracing::debug!(%error, "the index database was not closed cleanly");
+            }
+            backend.stop_flushes();
         }
-        backend.stop_flushes();
+        self.jobs.get_mut().clear();
     }
 
     /// Queues `read`, which may run before the queued writes. `group_key` advances after it.
@@ -189,46 +189,52 @@ impl Database {
         read: impl FnOnce(ReadTransaction) -> StorageResult<T> + Send + 'static,
     ) -> Pending<T> {
         let (operation, pending) = Operation::from_read(read);
-        self.jobs.borrow_mut().push_ordered(operation, Some(group_key), true);
+        self.jobs.borrow_mut().push_ordered(operation, Some(group_key));
         pending
     }
 
-    fn queue_write<T: Send + 'static>(
+    /// Like [`Self::read_after_writes`], for a transaction that stays open. Until a checkpoint has
+    /// included its state, redb reuses no page.
+    pub(crate) fn open_lasting_read<T: Send + 'static>(
         &self,
-        group_key: Option<RingKey>,
-        is_urgent: bool,
-        update: impl FnOnce(&WriteTransaction) -> StorageResult<T> + Send + 'static,
-    ) -> StorageResult<Pending<T>> {
-        self.get_handle()?;
-        let (operation, pending) = Operation::from_write(update);
-        self.jobs.borrow_mut().push_ordered(operation, group_key, is_urgent);
-        Ok(pending)
+        group_key: RingKey,
+        read: impl FnOnce(ReadTransaction) -> StorageResult<T> + Send + 'static,
+    ) -> Pending<T> {
+        self.request_checkpoint();
+        self.read_after_writes(group_key, read)
     }
 
-    /// Queues `update`, which is not durable until the next sync. The writes that one call of a group
-    /// queues are durable together or not at all.
+    /// Queues `update`, which is not durable until the next sync. That will be a checkpoint. The writes
+    /// that one call of a group queues are durable together or not at all.
     pub(crate) fn write(
         &self,
         update: impl FnOnce(&WriteTransaction) -> StorageResult + Send + 'static,
     ) -> StorageResult {
-        self.queue_write(None, true, update).map(drop)
+        self.get_handle()?;
+        self.syncs.borrow_mut().log.iter_mut().for_each(|log| log.require_checkpoint());
+        self.jobs.borrow_mut().push_write(None, update);
+        Ok(())
     }
 
-    /// Like [`Self::write`], and advances `group_key` when the value of `update` is known.
-    pub(crate) fn write_for<T: Send + 'static>(
+    /// Queues `update`, which is not durable until the next checkpoint. So [`Self::log_change`] must
+    /// describe it, unless no later change depends on it. `group_key` advances when its value is known.
+    pub(crate) fn write_unsynced<T: Send + 'static>(
         &self,
         group_key: RingKey,
         update: impl FnOnce(&WriteTransaction) -> StorageResult<T> + Send + 'static,
     ) -> StorageResult<Pending<T>> {
-        self.queue_write(Some(group_key), true, update)
+        self.get_handle()?;
+        Ok(self.jobs.borrow_mut().push_write(Some(group_key), update))
     }
 
-    /// Like [`Self::write`], but `update` waits for the next write or sync, which saves a transaction.
+    /// Like [`Self::write_unsynced`], but `update`, which holds `byte_count` bytes, waits for that
+    /// checkpoint. It is in order only with other deferred writes.
     pub(crate) fn defer_write(
         &self,
+        byte_count: usize,
         update: impl FnOnce(&WriteTransaction) -> StorageResult + Send + 'static,
-    ) -> StorageResult {
-        self.queue_write(None, false, update).map(drop)
+    ) {
+        self.jobs.borrow_mut().push_deferred_write(byte_count, update);
     }
 
     /// Queues the deletion of the [`RawTable`] `name`, if that exists. Its space is freed later.
@@ -243,37 +249,22 @@ impl Database {
         self.apply_limit
     }
 
-    /// Returns the number of a sync that will make all queued writes durable.
-    pub(crate) fn request_sync(&self) -> SyncNumber {
-        self.is_sync_requested.set(true);
-        self.last_started_sync + 1
-    }
-
-    pub(crate) fn is_synced(&self, sync_number: SyncNumber) -> bool {
-        sync_number <= self.last_finished_sync
-    }
-
-    /// Starts the queued operations that can run and, if `can_begin_sync`, a sync that is due.
-    pub(crate) fn start_jobs(&mut self, now: BootTime, can_begin_sync: bool) {
-        let Some((handle, backend)) = self.handle.get() else { return };
-        let needs_sync = can_begin_sync
-            && (self.is_sync_requested.get()
-                || backend.count_queued_pages() >= MAX_UNSYNCED_PAGE_COUNT);
-        if self.jobs.get_mut().start_jobs(now, handle, needs_sync) {
-            self.is_sync_requested.set(false);
-            self.last_started_sync += 1;
+    /// Starts the queued operations that can run.
+    pub(crate) fn start_jobs(&mut self, now: BootTime) {
+        if let Some((handle, _)) = self.handle.get() {
+            self.jobs.get_mut().start_jobs(now, handle);
         }
     }
 
-    /// Returns free pages to the file system, unless a job runs. That reads the whole file, and all
-    /// groups wait for it. So a large file is compacted only if `deleted_bytes` are a good part of it.
+    /// Returns free pages to the file system, unless a job or a sync runs. That reads the whole file, and
+    /// all groups wait for it. So a large file is compacted only if `deleted_bytes` are a good part of it.
     pub(crate) fn start_compaction(&mut self, now: BootTime, deleted_bytes: &mut u64) {
-        let Some((handle, backend)) = self.handle.get() else { return };
+        let Some((handle, backend)) = self.handle.get().cloned() else { return };
         if backend.get_length() > (CACHE_BYTES as u64).max(COMPACTION_RATIO * *deleted_bytes) {
             self.is_compaction_due = false;
-        } else if self.jobs.get_mut().start_compaction(now, handle, backend) {
+        } else if self.jobs.get_mut().is_idle() && self.begin_final_checkpoint() {
+            self.jobs.get_mut().start_compaction(now, &handle, &backend);
             (self.is_compaction_due, *deleted_bytes) = (false, 0);
-            self.request_sync();
         }
     }
 
@@ -295,11 +286,10 @@ impl Database {
         let Some(job) = self.jobs.get_mut().finish_job(now, number)? else {
             return Ok(None);
         };
-        match job.kind {
-            JobKind::Read => return Ok(Some(job)),
-            JobKind::Sync => self.last_committed_sync = self.last_started_sync,
-            JobKind::Write | JobKind::Compaction => {}
+        if job.kind == JobKind::Read {
+            return Ok(Some(job));
         }
+        self.syncs.get_mut().log.iter_mut().for_each(|log| log.work_duration += job.duration);
         self.apply_limit = if job.duration > TARGET_WRITE_DURATION {
             self.apply_limit / 2
         } else {
@@ -308,25 +298,11 @@ impl Database {
         .clamp(APPLY_BYTES.start, APPLY_BYTES.end);
         Ok(Some(job))
     }
-
-    /// Returns whether the backend has queued the writes of a sync.
-    pub(crate) fn needs_flush(&self) -> bool {
-        self.last_finished_sync < self.last_committed_sync
-    }
-
-    pub(crate) fn begin_flush(&mut self) {
-        self.last_flushing_sync = self.last_committed_sync;
-    }
-
-    /// Records the success of a flush that started after the latest [`Self::begin_flush`].
-    pub(crate) fn finish_flush(&mut self) {
-        self.last_finished_sync = self.last_flushing_sync;
-    }
 }
 
 impl Drop for Database {
     fn drop(&mut self) {
-        self.close();
+        self.close(true);
     }
 }
 

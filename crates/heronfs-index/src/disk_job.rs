@@ -9,7 +9,7 @@ use heronfs_proto::BootTime;
 use heronfs_proto::consensus::{AcceptedWrites, DiskState};
 use parking_lot::Mutex;
 
-use crate::backend::{WriteBehindBackend, is_out_of_space};
+use crate::backend::{Frame, LOG_BYTES, LogFile, WriteBehindBackend, is_out_of_space};
 use crate::database::{Database, StorageResult, convert_error};
 
 /// One step of the scrub reads this many bytes.
@@ -25,44 +25,89 @@ const STALLED_JOB_DURATION: Duration = Duration::from_secs(10);
 /// A transaction that takes this long waits for reads, and counts like a slow fsync.
 const SLOW_TRANSACTION_DURATION: Duration = Duration::from_millis(250);
 
-/// A flush of all groups' writes, or one step of the scrub. One exists at a time.
-#[derive(Clone, Debug)]
+/// A frame of the log, a flush of the state file, or one step of the scrub. A frame runs beside one job
+/// of another kind.
+#[derive(Debug)]
 pub struct DiskJob {
+    number: u64,
     backend: WriteBehindBackend,
-    /// The offset to verify, or `None` for a flush.
-    scrub_offset: Option<u64>,
+    work: Work,
     result: Arc<Mutex<Option<JobResult>>>,
 }
 
 #[derive(Debug)]
+enum Work {
+    Frame(LogFile, Frame),
+    Flush,
+    /// The offsets of the state file follow those of a log of [`LOG_BYTES`].
+    Scrub {
+        log_file: Option<LogFile>,
+        offset: u64,
+    },
+}
+
+#[derive(Debug)]
 enum JobResult {
-    /// The number of fsyncs, and the writes for which space is left.
-    Flush(io::Result<(u32, AcceptedWrites)>),
+    Frame(WriteResult),
+    Flush(WriteResult),
     Scrub(ScrubResult),
 }
+
+/// The number of fsyncs, and the writes for which space is left.
+type WriteResult = io::Result<(u32, AcceptedWrites)>;
 
 /// The offset of the next step, or `None` at the end of the file.
 pub(crate) type ScrubResult = io::Result<Option<u64>>;
 
 impl DiskJob {
+    /// Returns the number for [`crate::IndexInput::DiskJobFinished`].
+    pub fn number(&self) -> u64 {
+        self.number
+    }
+
     /// Blocks until the job is done. Then pass [`crate::IndexInput::DiskJobFinished`].
     pub fn run(self) {
-        let flush = || Ok((self.backend.flush()?, self.backend.file.reserve_space()?));
-        let result = match self.scrub_offset {
-            Some(offset) => JobResult::Scrub(self.backend.verify_bytes(offset, SCRUB_STEP_BYTES)),
-            None => JobResult::Flush(flush()),
+        let backend = &self.backend;
+        let check_space = |sync_count| Ok((sync_count, backend.file.reserve_space()?));
+        let result = match &self.work {
+            Work::Frame(log_file, frame) => JobResult::Frame(
+                (log_file.write_frame(&backend.file, frame))
+                    .and_then(|()| backend.check_presence())
+                    .and_then(|()| check_space(u32::from(!frame.is_confirmation))),
+            ),
+            Work::Flush => JobResult::Flush(backend.flush().and_then(check_space)),
+            Work::Scrub { log_file: Some(log_file), offset: offset @ ..LOG_BYTES } => {
+                let result = log_file.verify_bytes(*offset, SCRUB_STEP_BYTES);
+                JobResult::Scrub(result.map(|next| next.or(Some(LOG_BYTES))))
+            }
+            Work::Scrub { offset, .. } => {
+                let result =
+                    backend.verify_bytes(offset.saturating_sub(LOG_BYTES), SCRUB_STEP_BYTES);
+                JobResult::Scrub(result.map(|next| Some(next? + LOG_BYTES)))
+            }
         };
         *self.result.lock() = Some(result);
     }
 }
 
-/// Decides which job runs next, and derives the state of the disk from the results.
+#[derive(Debug)]
+struct RunningJob {
+    number: u64,
+    start: BootTime,
+    result: Arc<Mutex<Option<JobResult>>>,
+}
+
+/// Decides which jobs run next, and derives the state of the disk from the results.
 #[derive(Debug, Default)]
 pub(crate) struct DiskScheduler {
-    /// The job that the caller has yet to take.
-    pub(crate) new_job: Option<DiskJob>,
-    /// The unfinished job and its start.
-    running: Option<(DiskJob, BootTime)>,
+    /// The jobs that the caller has yet to take.
+    pub(crate) new_jobs: VecDeque<DiskJob>,
+    last_number: u64,
+    running_frame: Option<RunningJob>,
+    /// The running job of another kind.
+    running: Option<RunningJob>,
+    /// Whether no sync waits for that, so that its duration is no latency.
+    is_in_background: bool,
     /// Since when every flush has failed for lack of space.
     full_since: Option<BootTime>,
     accepted_writes: AcceptedWrites,
@@ -76,19 +121,25 @@ pub(crate) struct DiskScheduler {
 }
 
 impl DiskScheduler {
-    /// Returns the next time at which [`Self::start_job`] has work, without further writes.
+    /// Forgets all jobs and results. A number is not used again, so the ends of those jobs are ignored.
+    pub(crate) fn clear(&mut self) {
+        *self = Self { last_number: self.last_number, ..Self::default() };
+    }
+
+    /// Returns the next time at which [`Self::start_jobs`] has work, without further writes.
     pub(crate) fn get_deadline(&self, scrub_deadline: Option<BootTime>) -> Option<BootTime> {
         let deadlines = self.next_space_check.into_iter().chain(scrub_deadline);
         deadlines.min().filter(|_| self.is_idle())
     }
 
+    /// Returns whether a flush or a step of the scrub could start.
     pub(crate) fn is_idle(&self) -> bool {
         self.running.is_none()
     }
 
-    /// Returns whether a flush could start at once for a sync that is committed now.
-    pub(crate) fn can_begin_sync(&self) -> bool {
-        self.is_idle() && self.full_since.is_none()
+    /// Returns whether the last flush has failed for lack of space.
+    pub(crate) fn is_full(&self) -> bool {
+        self.full_since.is_some()
     }
 
     /// Returns the writes for which the last flush found space.
@@ -106,48 +157,77 @@ impl DiskScheduler {
         }
     }
 
-    /// Starts a job if one is due. Requires [`Self::is_idle`]. `scrub_offset` is that of a due step.
-    pub(crate) fn start_job(
+    /// Starts the jobs that are due. `scrub_offset` is that of a due step, and requires [`Self::is_idle`].
+    pub(crate) fn start_jobs(
         &mut self,
         now: BootTime,
         database: &mut Database,
         scrub_offset: Option<u64>,
     ) {
-        let needs_flush = self.full_since.is_none() && database.needs_flush();
-        let is_check_due = self.next_space_check.is_some_and(|time| time <= now);
-        if (scrub_offset.is_some() || needs_flush || is_check_due)
-            && let Some(backend) = database.get_backend().cloned()
-        {
-            database.begin_flush();
-            let job = DiskJob { backend, scrub_offset, result: Arc::default() };
-            (self.new_job, self.running) = (Some(job.clone()), Some((job, now)));
+        if let Some(frame) = database.take_frame() {
+            let work = Work::Frame(database.get_log_file().expect("a frame has a log"), frame);
+            self.running_frame = self.start_job(now, database, work);
         }
+        let is_check_due = self.next_space_check.is_some_and(|time| time <= now);
+        if let Some(offset) = scrub_offset {
+            let work = Work::Scrub { log_file: database.get_log_file(), offset };
+            self.running = self.start_job(now, database, work);
+        } else if self.is_idle() && (is_check_due || (!self.is_full() && database.needs_flush())) {
+            database.begin_flush();
+            self.running = self.start_job(now, database, Work::Flush);
+        }
+        self.is_in_background = database.has_background_checkpoint();
     }
 
-    /// Ends the running job, which took `duration`, and returns its result if it was a scrub step.
+    fn start_job(&mut self, now: BootTime, database: &Database, work: Work) -> Option<RunningJob> {
+        let (backend, result) = (database.get_backend()?.clone(), Arc::<Mutex<_>>::default());
+        self.last_number += 1;
+        let number = self.last_number;
+        self.new_jobs.push_back(DiskJob { number, backend, work, result: result.clone() });
+        Some(RunningJob { number, start: now, result })
+    }
+
+    /// Ends the job `number`, which took `duration`, and returns its result if it was a scrub step.
     pub(crate) fn finish_job(
         &mut self,
         now: BootTime,
         database: &mut Database,
+        number: u64,
         duration: Duration,
     ) -> StorageResult<Option<ScrubResult>> {
+        let slots = [&mut self.running_frame, &mut self.running];
         // There is none if the finished job is from before the database was closed.
-        let Some(result) = self.running.as_ref().and_then(|(job, _)| job.result.lock().take())
+        let Some(job) = slots.into_iter().find_map(|slot| slot.take_if(|job| job.number == number))
         else {
             return Ok(None);
         };
-        self.running = None;
+        let result = job.result.lock().take().expect("only `DiskJob::run` ends a job");
         (self.full_since, self.accepted_writes) = match result {
             JobResult::Scrub(result) => return Ok(Some(result)),
-            JobResult::Flush(Ok((sync_count, accepted_writes))) => {
-                database.finish_flush();
+            JobResult::Frame(Ok((sync_count, accepted_writes))) => {
+                database.finish_frame(now);
                 duration.checked_div(sync_count).into_iter().for_each(|it| self.record_latency(it));
+                if self.is_full() {
+                    return Ok(None);
+                }
+                (None, accepted_writes)
+            }
+            JobResult::Frame(Err(error)) if is_out_of_space(&error) => {
+                database.abandon_frame();
+                return Ok(None);
+            }
+            JobResult::Flush(Ok((sync_count, accepted_writes))) => {
+                database.finish_flush(now);
+                let latency = duration.checked_div(sync_count).filter(|_| !self.is_in_background);
+                latency.into_iter().for_each(|it| self.record_latency(it));
                 (None, accepted_writes)
             }
             JobResult::Flush(Err(error)) if is_out_of_space(&error) => {
                 (self.full_since.or(Some(now)), AcceptedWrites::None)
             }
-            JobResult::Flush(Err(error)) => return Err(convert_error(error)),
+            JobResult::Frame(Err(error)) | JobResult::Flush(Err(error)) => {
+                return Err(convert_error(error));
+            }
         };
         self.next_space_check =
             (self.accepted_writes != AcceptedWrites::All).then(|| now + SPACE_CHECK_INTERVAL);
@@ -165,8 +245,9 @@ impl DiskScheduler {
 
     /// Returns how long the running job or transaction has taken, or zero if that is not unusual.
     fn measure_slow_job(&self, now: BootTime) -> Duration {
-        let unfinished_job = self.running.as_ref().filter(|(job, _)| job.result.lock().is_none());
-        let starts = unfinished_job.map(|(_, start)| *start).into_iter();
+        let jobs =
+            self.running.iter().filter(|_| !self.is_in_background).chain(&self.running_frame);
+        let starts = jobs.filter(|job| job.result.lock().is_none()).map(|job| job.start);
         let duration = starts.chain(self.transaction_start).min().map(|start| now - start);
         duration.filter(|duration| *duration >= SLOW_JOB_DURATION).unwrap_or_default()
     }

@@ -246,7 +246,7 @@ impl Group {
 
     /// Passes on the results of the commands that the database has applied.
     fn poll_applied(&mut self, context: &mut Context) -> StorageResult {
-        for applied in self.store_mut().poll_applied()? {
+        for applied in self.store_mut().poll_applied(&context.host.database)? {
             match (applied, self.get_leader_mut()) {
                 (Applied::Command { index, response }, Some(leader)) => {
                     leader.proposals.record_response(context.now, index, response);

@@ -85,8 +85,8 @@ pub enum IndexInput {
     VolumeDeleted(VolumeId),
     /// Echoes an [`IndexOutput::ConfirmVolume`] whose volume was not deleted.
     VolumeConfirmed { volume_id: VolumeId, request_time: BootTime },
-    /// [`crate::DiskJob::run`] has returned, after this long. This input must not be dropped.
-    DiskJobFinished(Duration),
+    /// [`crate::DiskJob::run`] has returned `number`, after `duration`. This input must not be dropped.
+    DiskJobFinished { number: u64, duration: Duration },
     /// The result of [`crate::DatabaseJob::run`]. This input must not be dropped.
     DatabaseJobFinished(u64),
 }

@@ -12,6 +12,7 @@ use heronfs_proto::consensus::{
 use heronfs_proto::control::Response;
 use heronfs_proto::index::{IndexError, UnixTime};
 use heronfs_proto::{BootTime, Contact, FeatureLevel, Identity, PeerId, RingKey, Role, VolumeId};
+use rand::RngExt;
 
 use crate::context::{Context, Host, Sender};
 use crate::database::{
@@ -159,11 +160,14 @@ impl IndexService {
             }
             IndexInput::SetAddress(address) => {
                 // A configuration stores the address of each member, so the peer joins again.
+                self.host.database.close(true);
                 self.end_incarnations("the address of the voter changed");
                 self.host.config.local.address = address;
                 self.load_deadline.get_or_insert(now);
             }
-            IndexInput::DiskJobFinished(duration) => self.finish_disk_job(duration),
+            IndexInput::DiskJobFinished { number, duration } => {
+                self.finish_disk_job(number, duration)
+            }
             IndexInput::DatabaseJobFinished(number) => self.finish_database_job(number),
             IndexInput::VolumeDeleted(volume_id) => self.delete_group(volume_id),
             IndexInput::VolumeConfirmed { volume_id, request_time } => {
@@ -189,9 +193,9 @@ impl IndexService {
         self.dirty_keys.extend(due.map(|(_, key)| *key));
     }
 
-    /// Returns the job to run on another thread. Call after [`Self::poll_output`] returns `None`.
+    /// Returns a job to run on a thread of its own. Call like [`Self::poll_database_job`].
     pub fn poll_disk_job(&mut self) -> Option<DiskJob> {
-        self.host.disk.new_job.take()
+        self.host.disk.new_jobs.pop_front()
     }
 
     /// Returns a job to run. Call until `None`, after [`Self::poll_output`] returns `None`.
@@ -200,21 +204,24 @@ impl IndexService {
     }
 
     fn start_jobs(&mut self) -> StorageResult {
-        if self.host.disk.is_idle() {
-            let scrub_offset = self.scrub.start_step(&mut self.host);
-            self.host.disk.start_job(self.host.now, &mut self.host.database, scrub_offset);
-        }
-        let Host { now, database, disk, .. } = &mut self.host;
+        let Host { now, database, disk, feature_level, random, .. } = &mut self.host;
         self.table_deletion.run_due_step(database)?;
-        database.start_jobs(*now, disk.can_begin_sync());
         // A leader must not wait for this long.
         if database.is_compaction_due
             && self.table_deletion.is_idle()
+            && !disk.is_full()
             && !self.groups.values().any(Group::is_leader)
         {
             database.start_compaction(*now, &mut self.table_deletion.deleted_bytes);
         }
+        // A log postpones writes, for which a disk that is short of space may have none later.
+        let has_log = *feature_level >= FeatureLevel::LEVEL_3 && disk.has_space();
+        database.update_log(has_log, || random.random());
+        database.start_sync(*now, disk.is_full());
+        database.start_jobs(*now);
         disk.transaction_start = database.get_write_start();
+        let scrub_offset = disk.is_idle().then(|| self.scrub.start_step(&mut self.host)).flatten();
+        self.host.disk.start_jobs(self.host.now, &mut self.host.database, scrub_offset);
         Ok(())
     }
 
@@ -243,18 +250,24 @@ impl IndexService {
         }
     }
 
-    fn finish_disk_job(&mut self, duration: Duration) {
-        match self.host.disk.finish_job(self.host.now, &mut self.host.database, duration) {
+    fn finish_disk_job(&mut self, number: u64, duration: Duration) {
+        let Host { now, database, disk, .. } = &mut self.host;
+        match disk.finish_job(*now, database, number, duration) {
             Ok(None) => self.dirty_keys.append(&mut self.unsynced_keys),
             Ok(Some(result)) => {
                 if let Err(error) = self.scrub.finish_step(&mut self.host, result) {
                     // The page may be free. The integrity check of the next open decides.
                     tracing::error!(%error, "the scrub found a damaged page; checking the index");
                     self.scrub.finish_pass(&mut self.host, IndexCondition::Corrupt);
+                    self.host.database.close(true);
                     self.close_storage("the index storage of the voter is damaged");
                 }
             }
-            Err(error) => self.handle_storage_error(&error),
+            Err(error) => {
+                // If only the log has failed, a checkpoint saves its content.
+                database.close(true);
+                self.handle_storage_error(&error);
+            }
         }
     }
 
@@ -298,7 +311,11 @@ impl IndexService {
     /// Returns the next deadline for [`Self::handle_timeout`]. It can be in the past.
     pub fn poll_timeout(&self) -> Option<BootTime> {
         let deadline = self.load_deadline.or(self.deadlines.first().map(|(time, _)| *time));
-        deadline.into_iter().chain(self.host.disk.get_deadline(self.scrub.deadline)).min()
+        let disk_deadline = self.host.disk.get_deadline(self.scrub.deadline);
+        [deadline, disk_deadline, self.host.database.get_sync_deadline()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     fn set_time(&mut self, now: BootTime, wall_time: UnixTime) {
@@ -541,8 +558,9 @@ impl IndexService {
         }
         self.deadlines.clear();
         self.host.loopback.clear();
-        self.host.database.close();
-        (self.host.disk, self.table_deletion) = Default::default();
+        self.host.database.close(false);
+        self.host.disk.clear();
+        self.table_deletion = TableDeletion::default();
     }
 
     /// Ends every incarnation, and returns the delay after which the database is opened again.

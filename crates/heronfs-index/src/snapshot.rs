@@ -78,7 +78,7 @@ impl SnapshotSender {
         contact: Contact,
     ) -> Self {
         let (database, key) = (&context.host.database, node.store().get_key());
-        let pending_transaction = database.read_after_writes(key, |it| Ok(Arc::new(it)));
+        let pending_transaction = database.open_lasting_read(key, |it| Ok(Arc::new(it)));
         Self {
             member_id,
             contact,

@@ -5,6 +5,7 @@
 
 mod applied_state;
 mod archive;
+mod changes;
 mod durability;
 mod log;
 mod spare_copy;
@@ -21,13 +22,14 @@ use heronfs_proto::consensus::{
 };
 use heronfs_proto::index::{DeletedVolume, MAX_PAGE_LENGTH, Query, Reply, UnixTime};
 use heronfs_proto::{Identity, PeerId, RingKey, Role, VolumeId};
-use redb::{ReadTransaction, WriteTransaction};
+use redb::ReadTransaction;
 use serde::{Deserialize, Serialize};
 
 use self::applied_state::apply_commands;
 pub(crate) use self::applied_state::{Applied, StateSummary};
 use self::archive::{Archive, measure_prefix};
 pub(crate) use self::archive::{ArchiveLimits, has_expired};
+pub(crate) use self::changes::{Change, replay_changes};
 use self::durability::Durability;
 use self::log::Log;
 pub(crate) use self::log::{IDLE_RETAINED_BYTES, RETAINED_BYTES, Retention};
@@ -54,6 +56,22 @@ pub(crate) struct GroupRecord {
 impl GroupRecord {
     fn get_namespace(&self) -> Namespace {
         Namespace::new(self.group_id.ring_key(), self.slot)
+    }
+
+    /// Records that `entries`, which follow `applied`, are applied. Returns the configurations among them.
+    fn advance_applied_position(
+        &mut self,
+        entries: &[LogEntry],
+    ) -> StorageResult<Vec<Configuration>> {
+        let mut configurations = Vec::new();
+        for entry in entries {
+            if entry.is_configuration {
+                configurations.push(decode(&entry.data)?);
+                self.configuration = configurations.last().cloned();
+            }
+            self.applied = LogPosition { term: entry.term, index: self.applied.index + 1 };
+        }
+        Ok(configurations)
     }
 }
 
@@ -311,18 +329,25 @@ impl Store {
         })
     }
 
-    /// Queues `update` and the present record, for one transaction.
-    fn write_record(
-        &mut self,
-        database: &Database,
-        update: impl FnOnce(&WriteTransaction) -> StorageResult + Send + 'static,
-    ) -> StorageResult {
+    /// Queues the present record, for the next sync.
+    fn write_record(&mut self, database: &Database) -> StorageResult {
         self.is_stored = true;
         let record = self.record.clone();
-        database.write(move |transaction| {
-            update(transaction)?;
-            tables::write_record(transaction, &record)
-        })
+        database.write(move |transaction| tables::write_record(transaction, &record))
+    }
+
+    /// Queues the present record, for the next checkpoint.
+    fn write_unsynced_record(&self, database: &Database) -> StorageResult {
+        let record = self.record.clone();
+        let write = move |transaction: &_| tables::write_record(transaction, &record);
+        database.write_unsynced(self.get_key(), write).map(drop)
+    }
+
+    /// Deletes the stored entries up to `last_index`. Like every write of entries it waits for the next
+    /// checkpoint, because they are read only when the database opens.
+    fn delete_entries(&self, database: &Database, last_index: u64) {
+        let key = self.get_key();
+        database.defer_write(0, move |it| tables::delete_entries(it, key, 0..=last_index));
     }
 
     fn request_sync(&mut self, database: &Database) -> SyncNumber {
@@ -342,7 +367,11 @@ impl Store {
         }
         self.record.promised = generation;
         self.durability.seal_sync = Some(self.request_sync(database));
-        self.write_record(database, |_| Ok(()))
+        if !self.is_stored {
+            return self.write_record(database);
+        }
+        database.log_change(&Change::Promise { key: self.get_key(), generation });
+        self.write_unsynced_record(database)
     }
 
     /// Replaces the entries from `first_index` on.
@@ -356,13 +385,10 @@ impl Store {
         let is_truncation = first_index <= self.log.get_last_position().index;
         let has_configuration = entries.iter().any(|entry| entry.is_configuration);
         self.log.append(first_index, entries.clone());
-        // Only `load_all` reads the stored entries.
-        database.defer_write(move |transaction| {
-            if is_truncation {
-                tables::delete_entries(transaction, key, first_index..=u64::MAX)?;
-            }
-            tables::write_entries(transaction, key, first_index, &entries)
-        })?;
+        let byte_count = measure_prefix(&entries, usize::MAX).1;
+        let change = Change::Append { key, first_index, entries };
+        database.log_change(&change);
+        database.defer_write(byte_count, move |transaction| change.write_to(transaction));
         self.durability.truncate_log(first_index - 1);
         self.request_sync(database);
         if is_truncation || has_configuration {
@@ -385,8 +411,8 @@ impl Store {
         self.archive.append(database, self.record.compacted, entries)?;
         self.record.compacted = self.log.get_compacted_position();
         database.request_sync();
-        let (key, indexes) = (self.get_key(), 0..=self.record.compacted.index);
-        self.write_record(database, move |it| tables::delete_entries(it, key, indexes))
+        self.delete_entries(database, self.record.compacted.index);
+        self.write_unsynced_record(database)
     }
 
     pub(crate) fn trim_archive(
@@ -469,30 +495,28 @@ impl Store {
         last_index: u64,
     ) -> StorageResult<Vec<Configuration>> {
         let first_index = self.record.applied.index + 1;
-        let (mut entries, mut configurations) = (Vec::new(), Vec::<Configuration>::new());
-        for index in first_index..=last_index {
-            let entry = self.log.get_entry(index).expect("a committed entry is in the log");
-            if entry.is_configuration {
-                configurations.push(decode(&entry.data)?);
-                self.record.configuration = configurations.last().cloned();
-            }
-            self.record.applied = LogPosition { term: entry.term, index };
-            entries.push(entry.clone());
-        }
+        let get_entry = |index| self.log.get_entry(index).expect("a committed entry is in the log");
+        let entries = Vec::from_iter((first_index..=last_index).map(get_entry).cloned());
+        let configurations = self.record.advance_applied_position(&entries)?;
         let record = self.record.clone();
-        self.pending_results.push_back(database.write_for(self.get_key(), move |transaction| {
-            tables::write_record(transaction, &record)?;
-            apply_commands(transaction, &record.get_namespace(), first_index, &entries)
-        })?);
+        self.pending_results.push_back(database.write_unsynced(
+            self.get_key(),
+            move |transaction| {
+                tables::write_record(transaction, &record)?;
+                apply_commands(transaction, &record.get_namespace(), first_index, &entries)
+            },
+        )?);
         let summary = self.request_summary(database, self.get_namespace(), last_index);
         self.pending_summaries.push_back(summary);
         Ok(configurations)
     }
 
     /// Accounts for the finished changes of the state machine, and returns the commands' results.
-    pub(crate) fn poll_applied(&mut self) -> StorageResult<Vec<Applied>> {
+    pub(crate) fn poll_applied(&mut self, database: &Database) -> StorageResult<Vec<Applied>> {
         while let Some(summary) = self.pending_summaries.front().and_then(Pending::take_value) {
             self.pending_summaries.pop_front();
+            // Only now, so that a command that fails cannot keep the database from opening.
+            database.log_change(&Change::Apply { key: self.get_key(), last_index: summary.index });
             if std::mem::replace(&mut self.summary, summary).index == 0 {
                 self.update_epochs()?;
             }
@@ -519,7 +543,7 @@ impl Store {
         configuration: Option<Configuration>,
     ) -> StorageResult {
         self.archive.clear(database)?;
-        let (group_id, key) = (self.record.group_id, self.get_key());
+        let group_id = self.record.group_id;
         tables::update_founder_reservations(database, |it| it.retain(|id| *id != group_id))?;
         (self.record.applied, self.record.compacted) = (position, position);
         self.record.configuration = configuration;
@@ -528,7 +552,8 @@ impl Store {
         self.durability.truncate_log(0);
         self.request_sync(database);
         self.update_last_configuration()?;
-        self.write_record(database, move |it| tables::delete_entries(it, key, 0..=u64::MAX))
+        self.delete_entries(database, u64::MAX);
+        self.write_record(database)
     }
 
     /// Creates the first state of the group if this peer has a reservation for it.

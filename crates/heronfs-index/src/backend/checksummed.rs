@@ -93,6 +93,19 @@ impl ChecksummedBackend {
         value.expect("`IndexFile::run_blocking` calls `operation` once")
     }
 
+    /// See [`IndexFile::open_log`].
+    pub(crate) fn open_log(&self, is_writable: bool) -> io::Result<Self> {
+        self.file.open_log(is_writable).map(Self::new)
+    }
+
+    /// Fails if the file was deleted or replaced, or is shorter than `min_length`.
+    pub(crate) fn check_presence(&self, min_length: u64) -> io::Result<()> {
+        if self.len()? < min_length {
+            return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the file was truncated"));
+        }
+        self.file.check_path()
+    }
+
     pub(crate) fn reserve_space(&self) -> io::Result<AcceptedWrites> {
         self.file.reserve_space()
     }

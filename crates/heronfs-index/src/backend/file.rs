@@ -1,4 +1,4 @@
-//! The index database in a file.
+//! The index database in a directory: the state file, and its log and its reserve beside it.
 
 use std::fs::{self, File, OpenOptions};
 use std::io;
@@ -6,6 +6,7 @@ use std::num::NonZeroU64;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use heronfs_proto::consensus::AcceptedWrites;
 use redb::{BackendError, StorageBackend};
@@ -17,6 +18,18 @@ use super::{IndexFile, IndexStorage, is_out_of_space};
 pub(super) fn open_private_file(path: &Path) -> io::Result<File> {
     OpenOptions::new().mode(0o600).read(true).write(true).create(true).truncate(false).open(path)
 }
+
+/// Opens `path` for writes, and creates it durably if it does not exist.
+fn create_file(path: &Path) -> io::Result<File> {
+    let file = open_private_file(path)?;
+    if let Some(directory) = path.parent().filter(|path| !path.as_os_str().is_empty()) {
+        File::open(directory)?.sync_all()?;
+    }
+    Ok(file)
+}
+
+/// It is not `log`, because administrators delete those files.
+const LOG_EXTENSION: &str = "wal";
 
 /// Implements [`IndexFile::run_blocking`].
 type BlockingHook = fn(&mut dyn FnMut());
@@ -40,7 +53,7 @@ impl FileStorage {
     }
 
     fn wrap_file(&self, file: File) -> Box<dyn IndexFile> {
-        let reserve = Reserve::new(self.path.with_extension("reserve"));
+        let reserve = Arc::new(Reserve::new(self.path.with_extension("reserve")));
         let Self { path, run_blocking } = self.clone();
         Box::new(DatabaseFile { file, path, reserve, run_blocking })
     }
@@ -53,20 +66,20 @@ impl IndexStorage for FileStorage {
     }
 
     fn open(&self) -> io::Result<Box<dyn IndexFile>> {
-        let file = open_private_file(&self.path)?;
-        if let Some(directory) = self.path.parent().filter(|path| !path.as_os_str().is_empty()) {
-            File::open(directory)?.sync_all()?;
-        }
-        Ok(self.wrap_file(file))
+        Ok(self.wrap_file(create_file(&self.path)?))
     }
 
     fn open_read_only(&self) -> io::Result<Box<dyn IndexFile>> {
         Ok(self.wrap_file(File::open(&self.path)?))
     }
 
-    /// Keeps the latest corrupt file beside the database, for diagnosis.
+    /// Keeps the latest corrupt files beside the database, for diagnosis.
     fn discard(&self) -> io::Result<()> {
-        fs::rename(&self.path, self.path.with_extension("corrupt"))
+        fs::rename(&self.path, self.path.with_extension("corrupt"))?;
+        // There may be no log, and one that remains belongs to no state file.
+        let log_path = self.path.with_extension(LOG_EXTENSION);
+        let _ = fs::rename(log_path, self.path.with_extension("corrupt-wal"));
+        Ok(())
     }
 }
 
@@ -74,11 +87,26 @@ impl IndexStorage for FileStorage {
 struct DatabaseFile {
     file: File,
     path: PathBuf,
-    reserve: Reserve,
+    reserve: Arc<Reserve>,
     run_blocking: BlockingHook,
 }
 
 impl IndexFile for DatabaseFile {
+    fn open_log(&self, is_writable: bool) -> io::Result<Box<dyn IndexFile>> {
+        let path = self.path.with_extension(LOG_EXTENSION);
+        let file = if is_writable { create_file(&path)? } else { File::open(&path)? };
+        let (reserve, run_blocking) = (self.reserve.clone(), self.run_blocking);
+        Ok(Box::new(Self { file, path, reserve, run_blocking }))
+    }
+
+    fn check_path(&self) -> io::Result<()> {
+        let (opened, named) = (self.file.metadata()?, self.path.metadata()?);
+        if (opened.dev(), opened.ino()) != (named.dev(), named.ino()) {
+            return Err(io::Error::other(format!("{:?} was replaced", self.path)));
+        }
+        Ok(())
+    }
+
     fn evict_cached_bytes(&self, byte_range: Range<u64>) -> io::Result<()> {
         let length = NonZeroU64::new(byte_range.end - byte_range.start);
         Ok(fadvise(&self.file, byte_range.start, length, Advice::DontNeed)?)
@@ -119,12 +147,7 @@ impl StorageBackend for DatabaseFile {
             self.reserve.release_step()?;
         }
         result?;
-        // The fsync of a deleted file succeeds, but no restart finds its content.
-        let (opened, named) = (self.file.metadata()?, self.path.metadata()?);
-        if (opened.dev(), opened.ino()) != (named.dev(), named.ino()) {
-            return Err(io::Error::other(format!("{:?} was replaced", self.path)).into());
-        }
-        Ok(())
+        Ok(self.check_path()?)
     }
 
     fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {

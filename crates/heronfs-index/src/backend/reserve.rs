@@ -6,9 +6,9 @@
 use std::fs::File;
 use std::io;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use heronfs_proto::consensus::AcceptedWrites;
+use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
 
 use super::file::open_private_file;
@@ -18,6 +18,9 @@ pub(super) const STEP_BYTES: u64 = 1 << 20;
 /// The target size is this plus the size of the database. A removal retains its file's version,
 /// so the removal of all files adds about as many records as there were.
 const BASE_BYTES: u64 = 12 << 20;
+/// Beyond this size, only a sixteenth of the database counts. Its files can then be removed in parts,
+/// with the expiry of their versions in between.
+const FULLY_RESERVED_BYTES: u64 = 64 << 20;
 /// The last part is kept for elections, recoveries and the expiry of retained versions.
 const MIN_BYTES: u64 = 4 << 20;
 /// The reserve grows only into free space beyond this, so that it does not take back a release.
@@ -28,17 +31,19 @@ const MIN_FREE_BYTES: u64 = 4 << 20;
 pub(super) struct Reserve {
     path: PathBuf,
     /// The target size that the file is known to have, or 0. It saves system calls in each flush.
-    reached_bytes: AtomicU64,
+    /// The lock is held while the file is resized.
+    reached_bytes: Mutex<u64>,
 }
 
 impl Reserve {
     pub(super) fn new(path: PathBuf) -> Self {
-        Self { path, reached_bytes: AtomicU64::new(0) }
+        Self { path, reached_bytes: Mutex::new(0) }
     }
 
     /// Gives one step back to the file system. Returns `false` if the reserve is empty.
     pub(super) fn release_step(&self) -> io::Result<bool> {
-        self.reached_bytes.store(0, Ordering::Relaxed);
+        let mut reached_bytes = self.reached_bytes.lock();
+        *reached_bytes = 0;
         let file = open_private_file(&self.path)?;
         let length = file.metadata()?.len();
         file.set_len(length.saturating_sub(STEP_BYTES))?;
@@ -48,17 +53,14 @@ impl Reserve {
 
     /// Resizes the reserve for `database`, and returns the writes for which space is left.
     pub(super) fn resize_for(&self, database: &File) -> io::Result<AcceptedWrites> {
-        let target_bytes =
-            BASE_BYTES + count_allocated_bytes(database)?.next_multiple_of(STEP_BYTES);
-        if self.reached_bytes.load(Ordering::Relaxed) == target_bytes {
+        let target_bytes = compute_target_bytes(count_allocated_bytes(database)?);
+        let mut reached_bytes = self.reached_bytes.lock();
+        if *reached_bytes == target_bytes {
             return Ok(AcceptedWrites::All);
         }
         // Without a free inode, or without `fallocate`, only the free space counts.
         let reserved_bytes = self.resize_file(target_bytes).unwrap_or(0);
-        self.reached_bytes.store(
-            if reserved_bytes >= target_bytes { target_bytes } else { 0 },
-            Ordering::Relaxed,
-        );
+        *reached_bytes = if reserved_bytes >= target_bytes { target_bytes } else { 0 };
         Ok(match reserved_bytes + count_free_bytes(database)? {
             usable_bytes if usable_bytes < MIN_BYTES => AcceptedWrites::None,
             usable_bytes if usable_bytes < target_bytes / 2 => AcceptedWrites::Removals,
@@ -83,6 +85,11 @@ impl Reserve {
     }
 }
 
+fn compute_target_bytes(database_bytes: u64) -> u64 {
+    let excess_bytes = database_bytes.saturating_sub(FULLY_RESERVED_BYTES);
+    BASE_BYTES + (database_bytes - excess_bytes + excess_bytes / 16).next_multiple_of(STEP_BYTES)
+}
+
 fn count_allocated_bytes(file: &File) -> io::Result<u64> {
     Ok(std::os::unix::fs::MetadataExt::blocks(&file.metadata()?) * 512)
 }
@@ -90,4 +97,15 @@ fn count_allocated_bytes(file: &File) -> io::Result<u64> {
 fn count_free_bytes(file: &File) -> io::Result<u64> {
     let statistics = fstatvfs(file)?;
     Ok(statistics.f_bavail * statistics.f_frsize)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reserve_doubles_only_a_small_database() {
+        let compute_mebibytes = |size: u64| compute_target_bytes(size << 20) >> 20;
+        assert_eq!([0, 64, 800, 40_000].map(compute_mebibytes), [12, 76, 122, 2572]);
+    }
 }

@@ -117,6 +117,13 @@ impl WriteBehindBackend {
         Ok(batches.len() as u32)
     }
 
+    /// Makes the checks of a flush, unless one is running. Frames are of no use without this file.
+    pub(crate) fn check_presence(&self) -> io::Result<()> {
+        let Some(_guard) = self.is_writable.try_lock() else { return Ok(()) };
+        let min_length = self.queue.lock().list_batches().last().map_or(0, |it| it.min_length);
+        self.file.check_presence(min_length)
+    }
+
     /// Waits for a running flush, and makes later ones fail, so that the file can be opened again.
     pub(crate) fn stop_flushes(&self) {
         *self.is_writable.lock() = false;

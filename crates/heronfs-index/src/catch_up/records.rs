@@ -233,7 +233,13 @@ impl RecordFetch {
                 (requests.count() + 1)
                     .saturating_mul(2usize.saturating_pow(timeout_count.unwrap_or(0)))
             };
-            let source = *sources.iter().min_by_key(estimate_load).expect("`max_count` is not 0");
+            // Equal sources take turns, so that a window of one request does not read from one disk only.
+            let rotation =
+                sources.iter().cycle().skip(self.last_request_id as usize % sources.len());
+            let source = *rotation
+                .take(sources.len())
+                .min_by_key(estimate_load)
+                .expect("`max_count` is not 0");
             let should_split = self.requests.len() + self.idle_ranges.len() + 1 < max_count;
             // A short response returns the two halves sooner.
             let max_bytes = if should_split { 0 } else { self.window_bytes / max_count }

@@ -247,7 +247,7 @@ fn open_snapshot(context: &Context, node: &RaftNode) -> Pending<Snapshot> {
     let (store, namespace) = (node.store(), node.store().get_namespace());
     let metadata = store.get_snapshot_metadata().expect("a source has a log");
     let accepted_writes = context.host.disk.get_accepted_writes();
-    context.host.database.read_after_writes(store.get_key(), move |transaction| {
+    context.host.database.open_lasting_read(store.get_key(), move |transaction| {
         let summary = StateSummary::read(&transaction, &namespace, metadata.position.index)?;
         Ok(Snapshot {
             transaction,

@@ -5,22 +5,28 @@
 //! the end of its job, so the service does not depend on the scheduling of threads.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use heronfs_proto::{BootTime, RingKey};
 use parking_lot::{Mutex, RwLock};
 use redb::{
-    CompactionError, CompactionMode, Durability, ReadTransaction, ReadableDatabase,
+    CompactionError, CompactionMode, Durability, ReadTransaction, ReadableDatabase, StorageBackend,
     WriteTransaction,
 };
 
+use super::syncs::write_marker;
 use super::{StorageResult, convert_error};
 use crate::IndexInput;
-use crate::backend::WriteBehindBackend;
+use crate::backend::{LogMarker, WriteBehindBackend};
 
 /// The largest number of [`DatabaseJob`]s that run at a time.
 pub const MAX_DATABASE_JOB_COUNT: usize = 128;
+
+/// Deferred writes beyond this size no longer wait for a checkpoint, which a stalled disk delays.
+const MAX_DEFERRED_BYTES: usize = 8 << 20;
 
 /// `None` once the database is closed. A job holds the lock while it runs.
 pub(super) type SharedHandle = Arc<RwLock<Option<redb::Database>>>;
@@ -60,17 +66,21 @@ pub(super) enum Operation {
     Write(WriteFunction),
     /// It sees exactly the operations that precede it in its job, and those of earlier jobs.
     Read(ReadFunction),
+    /// A write that ends a durable commit, which the next flush stores.
+    Checkpoint(WriteFunction),
 }
 
 impl Operation {
-    pub(super) fn from_write<T: Send + 'static>(
+    /// `variant` is [`Self::Write`] or [`Self::Checkpoint`].
+    fn from_write<T: Send + 'static>(
+        variant: fn(WriteFunction) -> Self,
         write: impl FnOnce(&WriteTransaction) -> StorageResult<T> + Send + 'static,
     ) -> (Self, Pending<T>) {
         let (pending, slot) = Pending::create_slot();
         let function = move |transaction: &WriteTransaction| {
             Ok(Pending::build_completion(slot, write(transaction)?))
         };
-        (Self::Write(Box::new(function)), pending)
+        (variant(Box::new(function)), pending)
     }
 
     /// `read` is skipped if its [`Pending`] has been dropped.
@@ -86,15 +96,6 @@ impl Operation {
     }
 }
 
-enum Work {
-    /// With `is_sync`, the job ends with a durable commit, which the next flush stores.
-    Operations {
-        operations: Vec<Operation>,
-        is_sync: bool,
-    },
-    Compaction(WriteBehindBackend),
-}
-
 /// Transactions on the index database. Up to [`MAX_DATABASE_JOB_COUNT`] must be able to run
 /// concurrently.
 ///
@@ -103,8 +104,11 @@ enum Work {
 /// another thread continue the service.
 pub struct DatabaseJob {
     handle: SharedHandle,
-    work: Work,
+    operations: Vec<Operation>,
+    /// Present if the job compacts this file after `operations`.
+    compacted_backend: Option<WriteBehindBackend>,
     number: u64,
+    has_written: Arc<AtomicBool>,
     result: Arc<Mutex<Option<JobResult>>>,
 }
 
@@ -113,17 +117,17 @@ impl DatabaseJob {
     #[must_use]
     pub fn run(self) -> IndexInput {
         let mut result = Ok(Vec::new());
-        match self.work {
-            Work::Operations { operations, is_sync } => {
-                if let Some(handle) = &*self.handle.read() {
-                    result = run_operations(handle, operations, is_sync);
-                }
-            }
-            Work::Compaction(backend) => backend.file.run_blocking(|| {
-                if let Some(handle) = &mut *self.handle.write() {
-                    result = compact_file(handle).map(|()| Vec::new());
-                }
-            }),
+        if let Some(handle) = &*self.handle.read() {
+            result = run_operations(handle, self.operations);
+            // While `handle` is locked, so that whoever closes the database sees it.
+            self.has_written.store(result.is_ok(), Ordering::Relaxed);
+        }
+        if let Some(backend) = self.compacted_backend.filter(|_| result.is_ok()) {
+            let compact = || self.handle.write().as_mut().map_or(Ok(()), compact_file);
+            result = backend.file.run_blocking(compact).and(result);
+            // redb truncates the file after its last fsync.
+            result =
+                backend.sync_data().map_err(|it| convert_error(io::Error::from(it))).and(result);
         }
         *self.result.lock() = Some(result);
         IndexInput::DatabaseJobFinished(self.number)
@@ -138,7 +142,7 @@ fn compact_file(handle: &mut redb::Database) -> StorageResult {
     }
 }
 
-fn run_operations(handle: &redb::Database, operations: Vec<Operation>, is_sync: bool) -> JobResult {
+pub(super) fn run_operations(handle: &redb::Database, operations: Vec<Operation>) -> JobResult {
     let commit = |mut transaction: WriteTransaction, durability| {
         transaction.set_durability(durability).map_err(convert_error)?;
         transaction.commit().map_err(convert_error)
@@ -153,17 +157,19 @@ fn run_operations(handle: &redb::Database, operations: Vec<Operation>, is_sync: 
                 let transaction = continue_or_begin(open_transaction.take())?;
                 write(open_transaction.insert(transaction))?
             }
+            Operation::Checkpoint(write) => {
+                let transaction = continue_or_begin(open_transaction.take())?;
+                let completion = write(&transaction)?;
+                commit(transaction, Durability::Immediate)?;
+                completion
+            }
             Operation::Read(read) => {
                 open_transaction.take().map_or(Ok(()), |it| commit(it, Durability::None))?;
                 read(handle.begin_read().map_err(convert_error)?)?
             }
         });
     }
-    if is_sync {
-        commit(continue_or_begin(open_transaction)?, Durability::Immediate)?;
-    } else if let Some(transaction) = open_transaction {
-        commit(transaction, Durability::None)?;
-    }
+    open_transaction.map_or(Ok(()), |it| commit(it, Durability::None))?;
     Ok(completions)
 }
 
@@ -171,7 +177,6 @@ fn run_operations(handle: &redb::Database, operations: Vec<Operation>, is_sync: 
 pub(crate) enum JobKind {
     Read,
     Write,
-    Sync,
     /// No other job runs beside it.
     Compaction,
 }
@@ -181,6 +186,8 @@ struct RunningJob {
     kind: JobKind,
     start: BootTime,
     group_keys: BTreeSet<RingKey>,
+    /// Whether its operations have succeeded.
+    has_written: Arc<AtomicBool>,
     result: Arc<Mutex<Option<JobResult>>>,
 }
 
@@ -197,8 +204,9 @@ pub(crate) struct FinishedJob {
 pub(super) struct JobQueue {
     writes: Vec<Operation>,
     write_keys: BTreeSet<RingKey>,
-    /// Whether one of `writes` must not wait for the next sync.
-    has_urgent_write: bool,
+    /// The writes that wait for the next checkpoint, and their size.
+    deferred_writes: Vec<Operation>,
+    deferred_bytes: usize,
     reads: VecDeque<(Operation, Option<RingKey>)>,
     running: Vec<RunningJob>,
     /// The jobs that the caller has yet to take.
@@ -208,15 +216,55 @@ pub(super) struct JobQueue {
 
 impl JobQueue {
     /// Queues `operation` behind all writes. `group_key` advances when it has finished.
-    pub(super) fn push_ordered(
-        &mut self,
-        operation: Operation,
-        group_key: Option<RingKey>,
-        is_urgent: bool,
-    ) {
+    pub(super) fn push_ordered(&mut self, operation: Operation, group_key: Option<RingKey>) {
         self.writes.push(operation);
         self.write_keys.extend(group_key);
-        self.has_urgent_write |= is_urgent;
+    }
+
+    pub(super) fn push_write<T: Send + 'static>(
+        &mut self,
+        group_key: Option<RingKey>,
+        write: impl FnOnce(&WriteTransaction) -> StorageResult<T> + Send + 'static,
+    ) -> Pending<T> {
+        let (operation, pending) = Operation::from_write(Operation::Write, write);
+        self.push_ordered(operation, group_key);
+        pending
+    }
+
+    pub(super) fn push_deferred_write(
+        &mut self,
+        byte_count: usize,
+        write: impl FnOnce(&WriteTransaction) -> StorageResult + Send + 'static,
+    ) {
+        self.deferred_writes.push(Operation::from_write(Operation::Write, write).0);
+        self.deferred_bytes += byte_count;
+        if self.deferred_bytes > MAX_DEFERRED_BYTES {
+            self.release_deferred_writes();
+        }
+    }
+
+    fn release_deferred_writes(&mut self) {
+        self.writes.append(&mut self.deferred_writes);
+        self.deferred_bytes = 0;
+    }
+
+    /// Queues the deferred writes, and a durable commit that stores `marker`.
+    pub(super) fn push_checkpoint(&mut self, marker: Option<LogMarker>) -> Pending<()> {
+        self.release_deferred_writes();
+        let (operation, pending) =
+            Operation::from_write(Operation::Checkpoint, move |it| write_marker(it, marker));
+        self.push_ordered(operation, None);
+        pending
+    }
+
+    /// Returns the queued writes and a checkpoint without a log, unless they follow a job that has failed
+    /// or has not run.
+    pub(super) fn take_final_writes(&mut self) -> Option<Vec<Operation>> {
+        self.push_checkpoint(None);
+        self.writes.retain(|operation| !matches!(operation, Operation::Read(_)));
+        let mut write_jobs = self.running.iter().filter(|job| job.kind != JobKind::Read);
+        let is_complete = write_jobs.all(|job| job.has_written.load(Ordering::Relaxed));
+        is_complete.then(|| std::mem::take(&mut self.writes))
     }
 
     pub(super) fn push_read(&mut self, operation: Operation, group_key: Option<RingKey>) {
@@ -233,66 +281,69 @@ impl JobQueue {
         self.running.iter().find(|job| job.kind != JobKind::Read).map(|job| job.start)
     }
 
+    pub(super) fn is_idle(&self) -> bool {
+        self.running.is_empty()
+    }
+
     fn start_job(
         &mut self,
         now: BootTime,
         handle: &SharedHandle,
-        (kind, work): (JobKind, Work),
-        group_keys: BTreeSet<RingKey>,
-    ) {
+        kind: JobKind,
+        (operations, group_keys): (Vec<Operation>, BTreeSet<RingKey>),
+    ) -> &mut DatabaseJob {
         self.last_number += 1;
-        let (number, result) = (self.last_number, Arc::<Mutex<_>>::default());
+        let job = DatabaseJob {
+            handle: handle.clone(),
+            operations,
+            compacted_backend: None,
+            number: self.last_number,
+            has_written: Arc::default(),
+            result: Arc::default(),
+        };
         self.running.push(RunningJob {
-            number,
+            number: job.number,
             kind,
             start: now,
             group_keys,
-            result: result.clone(),
+            has_written: job.has_written.clone(),
+            result: job.result.clone(),
         });
-        self.new_jobs.push_back(DatabaseJob { handle: handle.clone(), work, number, result });
+        self.new_jobs.push_back_mut(job)
     }
 
-    /// Starts the jobs that can run. Returns whether one of them is the sync that `needs_sync` asks for.
-    pub(super) fn start_jobs(
-        &mut self,
-        now: BootTime,
-        handle: &SharedHandle,
-        needs_sync: bool,
-    ) -> bool {
+    fn take_writes(&mut self) -> (Vec<Operation>, BTreeSet<RingKey>) {
+        (std::mem::take(&mut self.writes), std::mem::take(&mut self.write_keys))
+    }
+
+    /// Starts the jobs that can run.
+    pub(super) fn start_jobs(&mut self, now: BootTime, handle: &SharedHandle) {
         if self.running.iter().any(|job| job.kind == JobKind::Compaction) {
-            return false;
+            return;
         }
         while self.running.len() < MAX_DATABASE_JOB_COUNT - 1
             && let Some((operation, group_key)) = self.reads.pop_front()
         {
-            let work = Work::Operations { operations: vec![operation], is_sync: false };
-            self.start_job(now, handle, (JobKind::Read, work), BTreeSet::from_iter(group_key));
+            let work = (vec![operation], BTreeSet::from_iter(group_key));
+            self.start_job(now, handle, JobKind::Read, work);
         }
-        if self.get_write_start().is_some() || !(needs_sync || self.has_urgent_write) {
-            return false;
+        if self.get_write_start().is_none() && !self.writes.is_empty() {
+            let work = self.take_writes();
+            self.start_job(now, handle, JobKind::Write, work);
         }
-        self.has_urgent_write = false;
-        let kind = if needs_sync { JobKind::Sync } else { JobKind::Write };
-        let work =
-            Work::Operations { operations: std::mem::take(&mut self.writes), is_sync: needs_sync };
-        let group_keys = std::mem::take(&mut self.write_keys);
-        self.start_job(now, handle, (kind, work), group_keys);
-        needs_sync
     }
 
-    /// Starts a compaction unless a job runs, and returns whether it did.
+    /// Starts the queued writes and then a compaction, which makes them durable. So they must end with
+    /// a checkpoint. Requires [`Self::is_idle`].
     pub(super) fn start_compaction(
         &mut self,
         now: BootTime,
         handle: &SharedHandle,
         backend: &WriteBehindBackend,
-    ) -> bool {
-        let is_idle = self.running.is_empty();
-        if is_idle {
-            let work = Work::Compaction(backend.clone());
-            self.start_job(now, handle, (JobKind::Compaction, work), BTreeSet::new());
-        }
-        is_idle
+    ) {
+        let work = self.take_writes();
+        self.start_job(now, handle, JobKind::Compaction, work).compacted_backend =
+            Some(backend.clone());
     }
 
     /// Returns `None` if the job `number` is from before the database was closed.

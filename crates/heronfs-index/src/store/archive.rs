@@ -135,7 +135,7 @@ impl Archive {
             self.push_header(header);
             previous = last;
             let table_name = self.get_table_name();
-            self.last_write = Some(database.write_for(self.key, move |transaction| {
+            self.last_write = Some(database.write_unsynced(self.key, move |transaction| {
                 let mut table = transaction.open_table(RawTable::new(&table_name))?;
                 table.insert(&*build_key(HEADER_TAG, &header), &*encode_record(&header))?;
                 table.insert(&*build_key(ENTRIES_TAG, &header), &*encode_record(&segment))?;
@@ -160,7 +160,7 @@ impl Archive {
         {
             self.byte_count -= header.byte_count;
             let table_name = self.get_table_name();
-            self.deletion = Some(database.write_for(self.key, move |transaction| {
+            self.deletion = Some(database.write_unsynced(self.key, move |transaction| {
                 let mut table = transaction.open_table(RawTable::new(&table_name))?;
                 for tag in [HEADER_TAG, ENTRIES_TAG] {
                     table.remove(&*build_key(tag, &header))?;

@@ -25,7 +25,7 @@ const SPARE_COPIES: Table<u64> = TableDefinition::new("spare-copies");
 /// One record: the reserved group IDs, oldest first.
 const RESERVATIONS: Table<u64> = TableDefinition::new("reservations");
 
-pub(super) fn open_if_exists<K: Key>(
+pub(crate) fn open_if_exists<K: Key>(
     transaction: &ReadTransaction,
     definition: TableDefinition<'_, K, &'static [u8]>,
 ) -> StorageResult<Option<ReadOnlyTable<K, &'static [u8]>>> {
@@ -40,6 +40,15 @@ pub(super) fn read_records(transaction: &ReadTransaction) -> StorageResult<Vec<G
     let Some(table) = open_if_exists(transaction, GROUPS)? else { return Ok(Vec::new()) };
     let rows = table.iter().map_err(convert_error)?;
     rows.map(|row| Ok(decode_record(row.map_err(convert_error)?.1.value())?)).collect()
+}
+
+pub(super) fn read_record(
+    transaction: &WriteTransaction,
+    key: RingKey,
+) -> StorageResult<GroupRecord> {
+    let table = transaction.open_table(GROUPS)?;
+    let value = table.get(key.0)?.ok_or(StorageError::Inconsistent("a group has no record"))?;
+    Ok(decode_record(value.value())?)
 }
 
 pub(super) fn write_record(transaction: &WriteTransaction, record: &GroupRecord) -> StorageResult {
@@ -93,13 +102,31 @@ pub(super) fn read_log(
         .collect()
 }
 
-pub(super) fn write_entries(
+/// Reads the entries of `key` at `indexes`, which must all exist.
+pub(super) fn read_entries(
+    transaction: &WriteTransaction,
+    key: RingKey,
+    indexes: RangeInclusive<u64>,
+) -> StorageResult<Vec<LogEntry>> {
+    let table = transaction.open_table(LOG)?;
+    let read_entry = |index| {
+        let value = table.get((key.0, index))?;
+        Ok(decode_record(value.ok_or(StorageError::Inconsistent("the log has a gap"))?.value())?)
+    };
+    indexes.map(read_entry).collect()
+}
+
+/// Replaces the entries from `first_index` on.
+pub(super) fn replace_entries(
     transaction: &WriteTransaction,
     key: RingKey,
     first_index: u64,
     entries: &[LogEntry],
 ) -> StorageResult {
     let mut table = transaction.open_table(LOG).map_err(convert_error)?;
+    if table.get((key.0, first_index))?.is_some() {
+        table.retain_in((key.0, first_index)..=(key.0, u64::MAX), |_, _| false)?;
+    }
     for (entry, index) in entries.iter().zip(first_index..) {
         table.insert((key.0, index), &*encode_record(entry)).map_err(convert_error)?;
     }

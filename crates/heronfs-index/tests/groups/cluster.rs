@@ -62,8 +62,8 @@ pub struct Peer {
     pub max_job_delay: Duration,
     /// The number of reads from its disk outside jobs, which every group waits for.
     pub blocking_read_count: u64,
-    /// The job that takes effect when its `DiskJobFinished` is delivered.
-    disk_job: Option<DiskJob>,
+    /// By number. Each takes effect when its `DiskJobFinished` is delivered.
+    disk_jobs: BTreeMap<u64, DiskJob>,
     service: Option<IndexService>,
     stopped_at: BootTime,
     paused_until: BootTime,
@@ -90,7 +90,7 @@ pub struct Cluster {
     pub filter: Filter,
     /// The next response with a part of a key range claims to be complete. That resets this field.
     pub omits_next_ranges: bool,
-    /// A power cut stores a random part of the running disk job's writes, instead of none.
+    /// A power cut stores a random part of the running disk jobs' writes, instead of none.
     pub tears_writes: bool,
     pub message_count: u64,
     pub snapshot_page_count: u64,
@@ -179,7 +179,7 @@ impl Cluster {
             read_latency: Duration::ZERO,
             max_job_delay: Duration::ZERO,
             blocking_read_count: 0,
-            disk_job: None,
+            disk_jobs: BTreeMap::new(),
             service: None,
             stopped_at: BootTime::ZERO,
             paused_until: BootTime::ZERO,
@@ -217,8 +217,8 @@ impl Cluster {
         self.delayed_jobs.retain(|_, (owner, _)| *owner != peer);
         let peer = &mut self.peers[peer];
         let seed = ((self.now - BootTime::ZERO).as_nanos() ^ peer.contact.peer_id.0) as u64;
-        let job = peer.disk_job.take().filter(|_| self.tears_writes);
-        peer.storage.lose_power_during(seed, || job.into_iter().for_each(DiskJob::run));
+        let jobs = std::mem::take(&mut peer.disk_jobs).into_values().filter(|_| self.tears_writes);
+        peer.storage.lose_power_during(seed, || jobs.for_each(DiskJob::run));
         if peer.service.take().is_some() {
             (peer.stopped_at, peer.paused_until) = (self.now, self.now);
         }
@@ -490,12 +490,13 @@ impl Cluster {
         self.now = self.now.max(time);
         let clock_error = self.peers[peer].clock_error_seconds * 1_000_000_000;
         let wall_time = UnixTime(self.get_wall_time().0 + clock_error);
-        let Peer { service: Some(service), disk_job, history, storage, .. } = &mut self.peers[peer]
+        let Peer { service: Some(service), disk_jobs, history, storage, .. } =
+            &mut self.peers[peer]
         else {
             return;
         };
-        if matches!(input, Some(IndexInput::DiskJobFinished(_))) {
-            disk_job.take().expect("a job is running").run();
+        if let Some(IndexInput::DiskJobFinished { number, .. }) = input {
+            disk_jobs.remove(&number).expect("the job is running").run();
         }
         let initial_read_count = storage.count_reads();
         service.set_feature_level(self.feature_level);
@@ -515,11 +516,16 @@ impl Cluster {
         let outputs: Vec<_> = std::iter::from_fn(|| service.poll_output()).collect();
         let blocking_read_count = storage.count_reads() - initial_read_count;
         let jobs = Vec::from_iter(std::iter::from_fn(|| service.poll_database_job()));
-        if let Some(job) = service.poll_disk_job() {
-            *disk_job = Some(job);
+        for job in Vec::from_iter(std::iter::from_fn(|| service.poll_disk_job())) {
+            let number = job.number();
+            self.peers[peer].disk_jobs.insert(number, job);
             let (min, max) = self.peers[peer].disk_latency;
             let duration = if min == max { min } else { self.random.random_range(min..max) };
-            self.enqueue(self.now + duration, peer, IndexInput::DiskJobFinished(duration));
+            self.enqueue(
+                self.now + duration,
+                peer,
+                IndexInput::DiskJobFinished { number, duration },
+            );
         }
         self.peers[peer].blocking_read_count += blocking_read_count;
         for job in jobs {

@@ -25,4 +25,5 @@ mod stalled_members;
 mod storage;
 mod three_voters;
 mod wiped_voters;
+mod write_ahead_log;
 mod writes;

@@ -12,8 +12,11 @@ use crate::operations::{build_mkdir, build_stat};
 impl Cluster {
     /// Empties the cache of every peer, and makes each later read take 8 ms.
     pub fn make_reads_cold(&mut self, voter_count: usize) {
-        self.restart_all(&self.list_running());
-        self.wait_until_settled(voter_count);
+        // The first start replays the write-ahead log, which fills the cache.
+        for _ in 0..2 {
+            self.restart_all(&self.list_running());
+            self.wait_until_settled(voter_count);
+        }
         for peer in &mut self.peers {
             (peer.read_latency, peer.blocking_read_count) = (milliseconds(8), 0);
         }

@@ -51,7 +51,8 @@ impl ConsensusPool {
         let runtime = Builder::new_multi_thread()
             .thread_name("index-io")
             .worker_threads(1)
-            .max_blocking_threads(1)
+            // A frame of the log is written beside a checkpoint.
+            .max_blocking_threads(2)
             .thread_keep_alive(THREAD_KEEP_ALIVE)
             .enable_all()
             .build()?;

@@ -1,4 +1,4 @@
-//! Runs the `IndexService` on a runtime of its own, and its disk jobs on a blocking thread.
+//! Runs the `IndexService` on a runtime of its own, and its disk jobs on blocking threads.
 //!
 //! The runtime has one worker, which also starts each database job, so a transaction that finds its
 //! pages in the cache costs no thread switch. Before a job reads from the disk, `block_in_place`
@@ -163,14 +163,14 @@ impl<F: Fn(IndexInput) + Clone + Send + 'static> JobRunner<F> {
     fn start_disk_job(&self, job: DiskJob) {
         let send_input = self.send_input.clone();
         self.disk_runtime.spawn_blocking(move || {
-            let start = Instant::now();
+            let (number, start) = (job.number(), Instant::now());
             job.run();
-            send_input(IndexInput::DiskJobFinished(start.elapsed()));
+            send_input(IndexInput::DiskJobFinished { number, duration: start.elapsed() });
         });
     }
 
     fn start_jobs(&self, service: &mut IndexService) {
-        service.poll_disk_job().into_iter().for_each(|job| self.start_disk_job(job));
+        std::iter::from_fn(|| service.poll_disk_job()).for_each(|job| self.start_disk_job(job));
         while let Some(job) = service.poll_database_job() {
             let send_input = self.send_input.clone();
             tokio::spawn(async move { send_input(job.run()) });

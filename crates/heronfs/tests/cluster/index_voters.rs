@@ -45,12 +45,25 @@ pub fn wait_for_voters(cluster: &TestCluster, voter_count: usize) -> Vec<usize> 
     })
 }
 
+/// The content of `index.redb` and of `index.wal`.
+pub type IndexBackup = [Vec<u8>; 2];
+
+fn list_index_paths(cluster: &TestCluster, peer_index: usize) -> [PathBuf; 2] {
+    ["redb", "wal"].map(|extension| get_index_path(cluster, peer_index).with_extension(extension))
+}
+
 /// Returns a copy of the index of a stopped peer.
-pub fn back_up_index(cluster: &TestCluster, peer_index: usize) -> Vec<u8> {
+pub fn back_up_index(cluster: &TestCluster, peer_index: usize) -> IndexBackup {
     cluster.kill_peers(&[peer_index]);
-    let backup = fs::read(get_index_path(cluster, peer_index)).unwrap();
+    let backup = list_index_paths(cluster, peer_index).map(|path| fs::read(path).unwrap());
     cluster.restart_peers(&[peer_index]).unwrap();
     backup
+}
+
+pub fn restore_index(cluster: &TestCluster, peer_index: usize, backup: IndexBackup) {
+    for (path, content) in list_index_paths(cluster, peer_index).into_iter().zip(backup) {
+        fs::write(path, content).unwrap();
+    }
 }
 
 #[test]
@@ -66,7 +79,7 @@ fn old_and_wiped_voters_never_serve_an_old_version() {
 
     // Six of nine voters run, and none of them has the new version.
     cluster.kill_peers(&[current, bad].concat());
-    fs::write(get_index_path(&cluster, bad[0]), backup).unwrap();
+    restore_index(&cluster, bad[0], backup);
     fs::remove_file(get_index_path(&cluster, bad[1])).unwrap();
     cluster.restart_peers(&[bad, lagging].concat()).unwrap();
     cluster.run(&["cat", "/data/file", "--timeout", "8s"]).expect_failure(4, "unavailable");
@@ -127,6 +140,41 @@ fn two_of_three_voters_with_damaged_index_files_are_restored() {
     cluster.assert_content("/data/file", b"content");
     wait_for_voters(&cluster, 3);
     assert!(get_index_path(&cluster, 0).with_extension("corrupt").exists());
+}
+
+#[test]
+fn voter_with_one_old_or_missing_index_file_is_restored_from_the_others() {
+    let cluster = TestCluster::start(3);
+    let [state_path, log_path] = list_index_paths(&cluster, 0);
+    let corrupt_path = state_path.with_extension("corrupt");
+    for (round, path) in [&state_path, &log_path, &log_path].into_iter().enumerate() {
+        let [old_state, old_log] = back_up_index(&cluster, 0);
+        cluster.put(&format!("/data/{round}"), b"content");
+        wait_for_voters(&cluster, 3);
+        cluster.kill_peers(&[0, 1, 2]);
+        match round {
+            0 => fs::write(path, old_state).unwrap(),
+            1 => fs::write(path, old_log).unwrap(),
+            _ => fs::remove_file(path).unwrap(),
+        }
+        cluster.restart_peers(&[0, 1, 2]).unwrap();
+        wait_for_voters(&cluster, 3);
+        assert_eq!(cluster.list_paths("/data").len(), round + 1);
+        fs::remove_file(&corrupt_path).expect("the voter has discarded its index");
+    }
+}
+
+#[test]
+fn log_that_is_deleted_under_every_running_voter_loses_no_write() {
+    let cluster = TestCluster::start(3);
+    cluster.put("/data/earlier", b"content");
+    wait_for_voters(&cluster, 3);
+    (0..3).for_each(|peer| fs::remove_file(&list_index_paths(&cluster, peer)[1]).unwrap());
+    cluster.put("/data/later", b"content");
+    cluster.kill_peers(&[0, 1, 2]);
+    cluster.restart_peers(&[0, 1, 2]).unwrap();
+    wait_for_voters(&cluster, 3);
+    assert_eq!(cluster.list_paths("/data"), ["/data/earlier", "/data/later"]);
 }
 
 #[test]
@@ -249,7 +297,9 @@ fn requested_and_background_scrubs_rebuild_a_corrupt_index() {
         });
         cluster.put("/data/needle", b"content");
         let follower = wait_for_voters(&cluster, 3)[2];
-        // An entry is applied without a write to the file, until the next one is appended.
+        // The entry reaches the state file in a checkpoint, as at the start of a peer.
+        cluster.kill_peers(&[follower]);
+        cluster.restart_peers(&[follower]).unwrap();
         cluster.put("/data/later", b"later");
         wait_for_voters(&cluster, 3);
         let path = get_index_path(&cluster, follower);

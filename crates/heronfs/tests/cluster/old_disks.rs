@@ -5,7 +5,9 @@ use std::fs;
 use heronfs_proto::codec::encode_record;
 
 use crate::fixture::{TestCluster, wait_until};
-use crate::index_voters::{back_up_index, get_index_path, list_members, wait_for_voters};
+use crate::index_voters::{
+    back_up_index, get_index_path, list_members, restore_index, wait_for_voters,
+};
 
 /// Grows a cluster of 3 to 12 and reinstalls two founders. Then only the founders run, the third
 /// with its first index. Returns after `while_alone` and the restart of the other peers.
@@ -31,7 +33,7 @@ fn check_restore_of_a_founder(while_alone: impl FnOnce(&TestCluster)) {
 
     let all_peers = Vec::from_iter(0..12);
     cluster.kill_peers(&all_peers);
-    fs::write(get_index_path(&cluster, 0), backup).unwrap();
+    restore_index(&cluster, 0, backup);
     cluster.restart_peers(&all_peers[..3]).unwrap();
     while_alone(&cluster);
     cluster.run(&["cat", "/data/file", "--timeout", "4s"]).expect_failure(4, "unavailable");
@@ -69,7 +71,7 @@ fn cluster_that_was_once_large_recovers_with_a_disk_that_is_older_than_a_volume(
     cluster.run(&["volume", "create", "later"]).expect_success();
     cluster.put("/later/file", b"content");
     cluster.kill_peers(&[0, 1, 2]);
-    fs::write(get_index_path(&cluster, 0), backup).unwrap();
+    restore_index(&cluster, 0, backup);
     mark_large_cluster(&cluster);
     cluster.restart_peers(&[0, 1, 2]).unwrap();
     cluster.assert_content("/later/file", b"content");
@@ -85,7 +87,7 @@ fn restored_disk_from_a_large_cluster_counts_for_a_group_that_it_lacks() {
     cluster.put("/later/file", b"content");
     let all_peers = Vec::from_iter(0..9);
     cluster.kill_peers(&all_peers);
-    fs::write(get_index_path(&cluster, 0), backup).unwrap();
+    restore_index(&cluster, 0, backup);
     mark_large_cluster(&cluster);
     cluster.restart_peers(&all_peers[..7]).unwrap();
     cluster.assert_content("/later/file", b"content");
@@ -115,7 +117,7 @@ fn restored_voter_does_not_revive_a_deleted_volume() {
     cluster.run(&["volume", "create", "other"]).expect_success();
 
     cluster.kill_peers(&[0, 1, 2]);
-    fs::write(get_index_path(&cluster, 0), backup).unwrap();
+    restore_index(&cluster, 0, backup);
     cluster.restart_peers(&[0, 1, 2]).unwrap();
     cluster.run(&["ls", "/other"]).expect_success();
     wait_until(|| {

@@ -94,9 +94,12 @@ fn voters_answer_while_a_read_from_their_disks_does_not_end() {
     let cluster = TestCluster::start_with(3, |options| options.program = program);
     let runtime = Runtime::new().unwrap();
     runtime.block_on(create_files(&connect_client(&runtime, &cluster), 0..5000));
-    cluster.kill_peers(&[0, 1, 2]);
-    cluster.restart_peers(&[0, 1, 2]).unwrap();
-    wait_for_voters(&cluster, 3);
+    // The first start replays the write-ahead log, which fills the cache.
+    for _ in 0..2 {
+        cluster.kill_peers(&[0, 1, 2]);
+        cluster.restart_peers(&[0, 1, 2]).unwrap();
+        wait_for_voters(&cluster, 3);
+    }
     set_read_delay(&directory.path().join("delays"), 600_000);
     let listing = cluster.run(&["ls", "/data/2", "--timeout", "3s"]);
     assert_ne!(listing.exit_code(), Some(0), "the listing needed no read");

@@ -26,8 +26,8 @@ pub(super) struct IndexThread {
     service: Option<Box<IndexService>>,
     inputs: Vec<IndexInput>,
     timer: Timer,
-    /// The running job, its start and its end, at which it takes effect.
-    disk_job: Option<(DiskJob, Duration, Duration)>,
+    /// Each running job, its start and its end, at which it takes effect.
+    disk_jobs: Vec<(DiskJob, Duration, Duration)>,
     /// The running jobs, each with the time at which it takes effect.
     database_jobs: Vec<(DatabaseJob, Duration)>,
     /// An [`LocalEvent::IndexStep`] is queued.
@@ -47,12 +47,12 @@ impl IndexThread {
 }
 
 impl Simulation {
-    /// Cuts the power of the index's disk in the middle of its running job.
+    /// Cuts the power of the index's disk in the middle of its running jobs.
     pub(crate) fn interrupt_index_disk(&mut self, host_id: HostId) {
         let host = &mut self.hosts[host_id.0];
-        let job = host.peer.as_mut().and_then(|peer| peer.index.disk_job.take());
+        let jobs = host.peer.iter_mut().flat_map(|peer| peer.index.disk_jobs.drain(..));
         let seed = (self.now.as_nanos() ^ host.contact.peer_id.0) as u64;
-        let run_jobs = || job.into_iter().for_each(|(job, ..)| job.run());
+        let run_jobs = || jobs.for_each(|(job, ..)| job.run());
         host.disk.content.index.lose_power_during(seed, run_jobs);
     }
 
@@ -114,10 +114,12 @@ impl Simulation {
                 return self.schedule_disk_event(host_id, LocalEvent::IndexStep);
             }
         }
-        let service = self.get_process(host_id).index.service.as_mut();
-        if let Some(job) = service.and_then(|service| service.poll_disk_job()) {
-            let end = self.now + self.draw_duration(self.config.disk_latency.clone());
-            self.get_process(host_id).index.disk_job = Some((job, self.now, end));
+        while let Some(service) = &mut self.get_process(host_id).index.service
+            && let Some(job) = service.poll_disk_job()
+        {
+            let (start, duration) =
+                (self.now, self.draw_duration(self.config.disk_latency.clone()));
+            self.get_process(host_id).index.disk_jobs.push((job, start, start + duration));
         }
         while let Some(service) = &mut self.get_process(host_id).index.service
             && let Some(job) = service.poll_database_job()
@@ -135,7 +137,7 @@ impl Simulation {
         }
         let deadline = thread.service.as_ref().and_then(|service| service.poll_timeout());
         let job_ends = thread.database_jobs.iter().map(|(_, end)| *end);
-        let job_end = job_ends.chain(thread.disk_job.as_ref().map(|(_, _, end)| *end)).min();
+        let job_end = job_ends.chain(thread.disk_jobs.iter().map(|(_, _, end)| *end)).min();
         let time =
             deadline.map(|deadline| self.hosts[host_id.0].convert_deadline(self.now, deadline));
         let Some(time) = time.into_iter().chain(job_end).min().map(|time| time.max(self.now))
@@ -167,9 +169,10 @@ impl Simulation {
         });
         service.set_feature_level(heronfs_proto::FeatureLevel::MAX);
         service.set_catch_up_limits(self.config.catch_up_limits);
-        if let Some((job, start, end)) = thread.disk_job.take_if(|(_, _, end)| *end <= self.now) {
+        for (job, start, end) in thread.disk_jobs.extract_if(.., |(_, _, end)| *end <= self.now) {
+            let (number, duration) = (job.number(), end - start);
             job.run();
-            service.handle_input(now, wall_time, IndexInput::DiskJobFinished(end - start));
+            service.handle_input(now, wall_time, IndexInput::DiskJobFinished { number, duration });
         }
         for (job, _) in thread.database_jobs.extract_if(.., |(_, end)| *end <= self.now) {
             service.handle_input(now, wall_time, job.run());
