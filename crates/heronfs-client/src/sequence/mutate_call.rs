@@ -21,6 +21,8 @@ use crate::{Error, Result};
 const MAX_PROBE_AGE: Duration = Duration::from_secs(1);
 /// The last part of the timeout, one in this many, is spent on the abort.
 const ABORT_TIMEOUT_DIVISOR: u32 = 4;
+/// The number of random bits in the nonce of a request.
+const RANDOM_NONCE_BITS: u32 = 96;
 
 /// After a commit that took longer than this, the copies are confirmed again before it is reported.
 const MAX_UNCHECKED_COMMIT_DURATION: Duration = Duration::from_secs(1);
@@ -144,7 +146,10 @@ impl MutateCall {
         else {
             return self.start_probe(now);
         };
-        let request_id = RequestId { sequence, nonce: self.nonce };
+        // The index stores outcomes by nonce. With this prefix, a checkpoint finds the new ones in few pages.
+        let nonce =
+            (u128::from(sequence) << RANDOM_NONCE_BITS) | (self.nonce % (1 << RANDOM_NONCE_BITS));
+        let request_id = RequestId { sequence, nonce };
         (self.unsettled_request_id, self.sent_at) = (Some(request_id), now);
         let mutations = std::mem::take(&mut self.mutations);
         let timeout = self.timeout - self.timeout / ABORT_TIMEOUT_DIVISOR;
