@@ -19,6 +19,8 @@ pub struct StoredIds {
     pub voter_ids: BTreeSet<PeerId>,
     /// Whether it has a log of the root group.
     pub has_root_log: bool,
+    /// The groups of which it has a log, and so may have been a voter when it was last open.
+    pub log_ids: BTreeSet<VolumeId>,
 }
 
 /// Reads the IDs in `storage`, if that exists, and leaves it unchanged.
@@ -32,6 +34,7 @@ pub fn read_stored_ids(storage: &dyn IndexStorage) -> Result<StoredIds, StorageE
             let configuration = store.get_last_configuration().or(store.get_removal());
             let voters = configuration.into_iter().flat_map(Configuration::list_voters);
             ids.voter_ids.extend(voters.map(|(_, contact)| contact.peer_id));
+            ids.log_ids.extend(store.has_log().then_some(store.record().group_id));
             if !store.is_root() {
                 ids.volume_ids.insert(store.record().group_id);
             } else if store.has_log() {

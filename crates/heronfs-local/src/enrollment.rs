@@ -9,8 +9,8 @@ const JOIN_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 impl LocalCluster {
-    /// Enrolls the peers at `indexes` under the names `peer-INDEX`. A running peer keeps the fleet
-    /// credential until its next start. The index must be founded, and a seed must stay unenrolled.
+    /// Enrolls the peers at `indexes` under the names `peer-INDEX`. A running peer hands over its index
+    /// roles, and keeps the fleet credential until its next start. The index must be founded.
     pub fn enroll_peers(
         &self,
         indexes: &[usize],
@@ -35,30 +35,27 @@ impl LocalCluster {
         Ok(())
     }
 
-    /// Returns the peers that are neither seeds nor enrolled.
-    pub fn list_unenrolled_peers(&self) -> Vec<usize> {
+    /// Returns the peers that are not enrolled, except for `index_peer_count` that include the seeds.
+    pub fn list_unenrolled_peers(&self, index_peer_count: usize) -> Vec<usize> {
         let peers = self.peers().iter().enumerate();
         let selected = peers
             .filter(|(_, peer)| !peer.is_enrolled() && !self.seeds().contains(&peer.address()));
-        selected.map(|(index, _)| index).collect()
+        let skipped_count = index_peer_count.saturating_sub(self.seeds().len());
+        selected.skip(skipped_count).map(|(index, _)| index).collect()
     }
 
-    /// Enrolls and restarts the peers that are not seeds, if the options ask for that.
-    pub(crate) fn migrate_peers(&self) -> Result<(), LocalError> {
-        let Some(lifetime) = self.options().certificate_lifetime else { return Ok(()) };
-        let indexes = self.list_unenrolled_peers();
-        self.enroll_peers(&indexes, lifetime)?;
-        self.kill_peers(&indexes);
-        self.restart_peers(&indexes)?;
-        self.wait_for_all_peers()
-    }
-
-    fn wait_for_all_peers(&self) -> Result<(), LocalError> {
+    /// Waits until every peer answers, and none that is enrolled has an index role.
+    pub fn wait_for_roles(&self) -> Result<(), LocalError> {
         let deadline = Instant::now() + JOIN_TIMEOUT;
-        let expected_total = format!("\"peer_count\":{},", self.peers().len());
-        while !self.run_setup_command(&["peers", "--json"])?.contains(&expected_total) {
+        let enrolled_count = self.peers().iter().filter(|peer| peer.is_enrolled()).count();
+        let has_roles = |output: String| {
+            output.contains(&format!("\"peer_count\":{},", self.peers().len()))
+                && output.matches("\"role\":\"storage\"").count() == enrolled_count
+        };
+        while !has_roles(self.run_setup_command(&["peers", "--json"])?) {
             if Instant::now() > deadline {
-                let cause = format!("they have not all joined in {JOIN_TIMEOUT:?}");
+                let cause =
+                    format!("they have not all joined as storage peers in {JOIN_TIMEOUT:?}");
                 return Err(LocalError::Process {
                     process: "the enrolled peers".to_owned(),
                     cause,
@@ -67,5 +64,16 @@ impl LocalCluster {
             thread::sleep(POLL_INTERVAL);
         }
         Ok(())
+    }
+
+    /// Enrolls and restarts the peers that are not index peers, if the options ask for that.
+    pub(crate) fn migrate_peers(&self) -> Result<(), LocalError> {
+        let Some(lifetime) = self.options().certificate_lifetime else { return Ok(()) };
+        let indexes = self.list_unenrolled_peers(self.options().index_peer_count);
+        self.enroll_peers(&indexes, lifetime)?;
+        self.wait_for_roles()?;
+        self.kill_peers(&indexes);
+        self.restart_peers(&indexes)?;
+        self.wait_for_roles()
     }
 }

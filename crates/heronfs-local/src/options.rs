@@ -27,9 +27,11 @@ pub struct ClusterOptions {
     pub peer_arguments: Vec<String>,
     /// Peer `i` runs with this group ID plus `i`, which packet filters can match. Needs root.
     pub first_group_id: Option<u32>,
-    /// If it is set, only the seeds keep the fleet credential once the index is founded. The other
-    /// peers are enrolled, with certificates of this lifetime.
+    /// If it is set, only the index peers keep the fleet credential once the index is founded. The
+    /// others are enrolled as storage peers, with certificates of this lifetime.
     pub certificate_lifetime: Option<Duration>,
+    /// With `certificate_lifetime`: the index peers are the 5 seeds, and further ones up to this number.
+    pub index_peer_count: usize,
 }
 
 impl ClusterOptions {
@@ -45,6 +47,7 @@ impl ClusterOptions {
             peer_arguments: vec![],
             first_group_id: None,
             certificate_lifetime: None,
+            index_peer_count: 0,
         }
     }
 }

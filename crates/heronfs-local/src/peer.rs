@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::net::{SocketAddr, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -24,6 +25,7 @@ pub struct LocalPeer {
     address: SocketAddr,
     directory: PathBuf,
     process: Mutex<Process>,
+    has_chosen_credential: AtomicBool,
 }
 
 #[derive(Debug)]
@@ -42,6 +44,7 @@ impl LocalPeer {
         Self {
             address,
             directory,
+            has_chosen_credential: false.into(),
             process: Mutex::new(Process { command, child: None, is_paused: false }),
         }
     }
@@ -59,6 +62,16 @@ impl LocalPeer {
     /// Returns whether the peer starts with its own certificate instead of the fleet credential.
     pub fn is_enrolled(&self) -> bool {
         self.data_directory().join(MACHINE_CERTIFICATE_FILE_NAME).exists()
+    }
+
+    /// Sets the fleet credential of the later starts, whether or not the peer is enrolled.
+    pub fn set_credential(&self, path: Option<&Path>) {
+        self.has_chosen_credential.store(true, Ordering::Relaxed);
+        let command = &mut self.process.lock().command;
+        match path {
+            Some(path) => command.env("HERONFS_CREDENTIAL", path),
+            None => command.env_remove("HERONFS_CREDENTIAL"),
+        };
     }
 
     /// Returns the file that receives the peer's standard error, across restarts.
@@ -156,7 +169,7 @@ impl LocalPeer {
         let log = File::options().create(true).append(true).open(&log_path);
         let Process { command, child, is_paused } = &mut *self.process.lock();
         *is_paused = false;
-        if self.is_enrolled() {
+        if self.is_enrolled() && !self.has_chosen_credential.load(Ordering::Relaxed) {
             command.env_remove("HERONFS_CREDENTIAL");
         }
         let result = command.stderr(log.with_context("open", &log_path)?).spawn();

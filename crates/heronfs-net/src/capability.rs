@@ -329,7 +329,7 @@ impl Network {
             let expiry = self.trust_store().capability_expiry.read();
             expiry.has_expired(BootTime::now(), group, claims.sequence, is_peer)
         };
-        if signer.role != Role::Peer {
+        if !signer.is_index_peer() {
             Err(CapabilityError::WrongIssuer(signer.name.clone()))
         } else if claims.key_id != remote.key_id && !is_forwarded {
             Err(CapabilityError::WrongKey)

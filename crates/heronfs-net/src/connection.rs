@@ -11,6 +11,7 @@ use std::task::{Context, Poll, ready};
 
 use heronfs_proto::Identity;
 use heronfs_proto::codec::PROTOCOL_VERSION;
+use heronfs_proto::enrollment::MachineTerms;
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -107,6 +108,7 @@ impl AsyncRead for SharedStream {
 pub struct Connection {
     kind: ConnectionKind,
     remote_identity: Identity,
+    remote_terms: Option<MachineTerms>,
     remote_address: SocketAddr,
     reader: ConnectionReader,
     writer: ConnectionWriter,
@@ -140,6 +142,7 @@ impl Connection {
         let claims = ChainClaims::parse(leaf, intermediates)
             .map_err(|error| io::Error::other(rustls::Error::from(error)))?;
         let remote_identity = claims.identity.clone();
+        let remote_terms = claims.machine.as_ref().map(|machine| machine.terms.clone());
         let credential_check = CredentialCheck::new(revocations, claims);
         let shared = Arc::new(Mutex::new(SharedStream {
             stream,
@@ -149,7 +152,12 @@ impl Connection {
         }));
         let reader = ConnectionReader { shared: shared.clone(), partial_frame: Vec::new() };
         let writer = ConnectionWriter { shared };
-        Ok(Self { kind, remote_identity, remote_address, reader, writer })
+        Ok(Self { kind, remote_identity, remote_terms, remote_address, reader, writer })
+    }
+
+    /// Returns the terms in the remote certificate, if that is a storage peer's.
+    pub(crate) fn remote_terms(&self) -> Option<&MachineTerms> {
+        self.remote_terms.as_ref()
     }
 
     pub(crate) fn attach_permit(&mut self, permit: OwnedSemaphorePermit) {

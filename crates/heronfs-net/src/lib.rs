@@ -27,6 +27,7 @@ mod revocation_exchange;
 mod revocation_follower;
 mod route;
 mod signature;
+mod signed_revocations;
 mod tls;
 mod trust;
 mod validity_extension;

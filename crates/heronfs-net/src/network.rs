@@ -51,6 +51,8 @@ pub enum ConnectError {
     OtherProtocol { address: SocketAddr },
     #[error("{address} has role {role:?}, expected Peer")]
     NotPeer { address: SocketAddr, role: Role },
+    #[error("{address} is a storage peer, expected an index peer")]
+    NotIndexPeer { address: SocketAddr },
     #[error("{address} is peer {actual_id}, expected {expected_id}")]
     WrongPeer { address: SocketAddr, actual_id: PeerId, expected_id: PeerId },
 }
@@ -65,7 +67,7 @@ impl ConnectError {
                 io::ErrorKind::ConnectionRefused | io::ErrorKind::ConnectionReset
             ),
             Self::NotPeer { .. } | Self::WrongPeer { .. } => true,
-            Self::Rejected { .. } | Self::OtherProtocol { .. } => false,
+            Self::Rejected { .. } | Self::OtherProtocol { .. } | Self::NotIndexPeer { .. } => false,
         }
     }
 }
@@ -104,6 +106,9 @@ impl Network {
             true => credential.derive_ephemeral_peer()?,
             false => credential.clone(),
         };
+        // A machine can enroll only in a cluster of that level.
+        let is_storage_peer = credential.identity().is_storage_peer();
+        let feature_level = if is_storage_peer { FeatureLevel::LEVEL_3 } else { FeatureLevel::MIN };
         let trust_store = Arc::new(TrustStore::new(&credential.parts().authority_certificate)?);
         Ok(Self(Arc::new(NetworkState {
             identity: credential.identity().clone(),
@@ -114,7 +119,7 @@ impl Network {
                 &trust_store,
             )?),
             trust_store,
-            feature_level: watch::Sender::new(FeatureLevel::MIN),
+            feature_level: watch::Sender::new(feature_level),
             revocations_grew: watch::Sender::new(()),
             renewal_request: Notify::new(),
         })))
@@ -141,7 +146,11 @@ impl Network {
         self.0.revocations_grew.send_if_modified(|()| has_grown)
     }
 
-    /// Returns a receiver that changes whenever [`Self::add_revocations`] adds something.
+    pub(crate) fn notify_revocation_watchers(&self) {
+        self.0.revocations_grew.send_replace(());
+    }
+
+    /// Returns a receiver that changes whenever the list grows, or a storage peer keeps a signed one.
     pub(crate) fn watch_revocations(&self) -> watch::Receiver<()> {
         self.0.revocations_grew.subscribe()
     }
@@ -195,9 +204,12 @@ impl Network {
         let address = target.address;
         let connection =
             self.connect_to_any_role(address, kind, on_tcp_connected, on_queued).await?;
-        let Identity { key_id: actual_id, role, .. } = *connection.remote_identity();
+        let remote @ &Identity { key_id: actual_id, role, .. } = connection.remote_identity();
         match target.peer_id {
             _ if role != Role::Peer => Err(ConnectError::NotPeer { address, role }),
+            _ if kind == ConnectionKind::Consensus && !remote.is_index_peer() => {
+                Err(ConnectError::NotIndexPeer { address })
+            }
             Some(expected_id) if expected_id != actual_id => {
                 Err(ConnectError::WrongPeer { address, actual_id, expected_id })
             }

@@ -13,8 +13,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use heronfs_proto::control::{CallError, PeerMessage, Request, Response, Target};
-use heronfs_proto::{Contact, Identity, Role};
+use heronfs_proto::control::{CallError, PeerMessage, Request, Response, Subject, Target};
+use heronfs_proto::{Contact, Identity, RingKey, Role};
 use heronfs_routing::ConnectionState;
 use parking_lot::{Mutex, MutexGuard};
 use rustix::process::{Resource, getrlimit};
@@ -169,14 +169,24 @@ impl ControlPool {
         target: impl Into<Target>,
         request: Request,
     ) -> Result<Response, CallError> {
-        let call_id = self.state.next_call_id.fetch_add(1, Ordering::Relaxed);
         let is_index_request = matches!(request, Request::Index { .. } | Request::IndexAtLevel(..));
-        Ok(match self.get_or_dial(target.into()).call(call_id, request).await? {
-            Response::FeatureLevels(levels) if is_index_request => {
-                self.network().build_level_refusal(levels.finalized)
+        let (link, fallback) = (self.get_or_dial(target.into()), build_fallback(&request));
+        let call =
+            |request| link.call(self.state.next_call_id.fetch_add(1, Ordering::Relaxed), request);
+        match (call(request).await, fallback) {
+            (Ok(Response::FeatureLevels(levels)), _) if is_index_request => {
+                Ok(self.network().build_level_refusal(levels.finalized))
             }
-            response => response,
-        })
+            (Err(CallError::Unsupported(_)), Some((build_request, key))) => {
+                Box::pin(call(build_request(Subject::Swarm(key)))).await
+            }
+            (result, _) => result,
+        }
+    }
+
+    /// Returns whether `target` is a storage peer, or `None` if no handshake with it is complete.
+    pub(crate) fn is_storage_peer(&self, target: Target) -> Option<bool> {
+        self.state.lock_links().get(&target)?.has_storage_remote.get().copied()
     }
 
     /// Returns the state of the most advanced connection to `address`.
@@ -214,9 +224,10 @@ impl ControlPool {
         self.state.lock_links().len()
     }
 
-    /// Returns the peers that the pool is connected to or is dialing, the last heard from first.
-    pub(crate) fn list_targets(&self) -> Vec<Target> {
+    /// Returns the index peers that the pool is connected to, the last heard from first.
+    pub(crate) fn list_index_peers(&self) -> Vec<Target> {
         let mut targets: Vec<_> = (self.state.lock_links().iter())
+            .filter(|(_, link)| link.has_storage_remote.get() == Some(&false))
             .map(|(target, link)| (link.lock_state().last_received, *target))
             .collect();
         targets.sort_unstable();
@@ -267,6 +278,18 @@ impl ControlPool {
                 link.fail_calls(&CallError::Lost("the pool is closed".to_owned()));
             }
         });
+    }
+}
+
+type LookupStep = fn(Subject) -> Request;
+
+/// Release 0.2.0 knows no index swarm. Its cluster has no storage peers, so there that is the swarm.
+fn build_fallback(request: &Request) -> Option<(LookupStep, RingKey)> {
+    match *request {
+        Request::Locate(Subject::IndexSwarm(key)) => Some((Request::Locate, key)),
+        Request::Resolve(Subject::IndexSwarm(key)) => Some((Request::Resolve, key)),
+        Request::Forward(Subject::IndexSwarm(key)) => Some((Request::Forward, key)),
+        _ => None,
     }
 }
 

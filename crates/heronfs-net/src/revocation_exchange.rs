@@ -2,7 +2,8 @@
 //!
 //! A peer that learns a revocation stores it and pushes it to its neighbors. It also compares its list
 //! with one neighbor's periodically, which repairs lost pushes. No index group is involved, so a
-//! revocation spreads while the root group is unavailable.
+//! revocation spreads while the root group is unavailable. From or to a storage peer, the list travels
+//! [signed](crate::signed_revocations), together with the feature level.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -46,12 +47,29 @@ fn compute_digest(Revocations { names, grant_removals, machines, .. }: &Revocati
     blake3::hash(&bytes).into()
 }
 
+/// Returns the digest of what `network` can prove, which is what a storage peer compares.
+fn compute_signed_digest(network: &Network) -> [u8; 32] {
+    let (level, list) = network.get_provable_revocations();
+    blake3::hash(&encode(&(level, compute_digest(&list)))).into()
+}
+
 impl ControlPool {
-    /// Adds the revocations that `target` knows to this process's. Returns whether any was new.
-    pub(crate) async fn fetch_revocations(&self, target: Target) -> Result<bool, CallError> {
-        let digest = compute_digest(&self.network().list_revocations());
+    /// Adds the revocations that `target` knows to this process's.
+    pub(crate) async fn fetch_revocations(&self, target: Target) -> Result<(), CallError> {
+        let network = self.network();
+        let is_signed =
+            network.identity().is_storage_peer() || self.is_storage_peer(target) == Some(true);
+        let digest = match is_signed {
+            true => compute_signed_digest(network),
+            false => compute_digest(&network.list_revocations()),
+        };
         match timeout(CALL_TIMEOUT, self.call(target, Request::ListRevocations { digest })).await {
-            Ok(Ok(Response::Revocations(list))) => Ok(self.network().add_revocations(list)),
+            // The connection has removed the unsigned entries of a storage peer.
+            Ok(Ok(Response::Revocations(list))) => {
+                network.add_signed_revocations(&list.signed_lists);
+                network.add_revocations(list);
+                Ok(())
+            }
             Ok(Err(error)) => Err(error),
             Ok(Ok(_)) | Err(_) => {
                 Err(CallError::Lost(format!("{} sent no revocation list", target.address)))
@@ -94,7 +112,7 @@ impl RevocationExchange {
     ) -> Option<Responder> {
         match (request, self.apply_request(caller, request)) {
             (_, None) => return Some(responder),
-            (Request::AddRevocations(list), Some(Response::Revocations(_))) => {
+            (Request::AddRevocations(list), Some(Response::Revocations(_))) if !list.is_empty() => {
                 tokio::spawn(self.clone().reply_when_stored(list.clone(), responder));
             }
             (_, Some(response)) => responder.reply(response),
@@ -116,15 +134,23 @@ impl RevocationExchange {
         let network = self.pool.network();
         Some(match request {
             Request::ListRevocations { digest } => {
-                let list = network.list_revocations();
-                let is_known = compute_digest(&list) == *digest;
+                let mut list = network.list_revocations();
+                let is_signed = caller.is_storage_peer() || network.identity().is_storage_peer();
+                let is_known = compute_digest(&list) == *digest
+                    || is_signed && compute_signed_digest(network) == *digest;
+                if is_signed && !is_known {
+                    list.signed_lists = network.list_signed_revocations();
+                }
                 Response::Revocations(if is_known { Revocations::default() } else { list })
             }
-            Request::AddRevocations(_) if caller.role == Role::User => {
-                Response::Denied(format!("user {:?} may not revoke credentials", caller.name))
+            Request::AddRevocations(list)
+                if !(caller.is_trusted() || caller.is_storage_peer() && list.is_empty()) =>
+            {
+                Response::Denied(format!("credential {:?} may not revoke others", caller.name))
             }
             Request::AddRevocations(list) => match validate_additions(network, caller, list) {
                 Ok(()) => {
+                    network.add_signed_revocations(&list.signed_lists);
                     network.add_revocations(list.clone());
                     Response::Revocations(Revocations::default())
                 }
@@ -165,24 +191,32 @@ impl RevocationExchange {
         list_neighbors: &impl Fn() -> F,
     ) {
         let network = self.pool.network();
-        let mut changes = network.watch_revocations();
+        let (mut changes, mut levels) =
+            (network.watch_revocations(), network.watch_feature_level());
         let mut known = self.stored_list.lock().await.clone();
+        let mut pushed_lists = Vec::new();
         let (mut pushes, mut is_stored) = (JoinSet::new(), true);
         loop {
             let list = network.list_revocations();
-            if list != known {
-                let additions = subtract_revocations(&list, &known);
+            let mut additions = subtract_revocations(&list, &known);
+            if !additions.is_empty() {
                 tracing::info!(?additions, "credentials or grants are revoked");
-                while pushes.try_join_next().is_some() {}
+            }
+            let previous_lists =
+                std::mem::replace(&mut pushed_lists, network.list_signed_revocations());
+            let new_lists = pushed_lists.iter().filter(|it| !previous_lists.contains(it));
+            additions.signed_lists = new_lists.cloned().collect();
+            while pushes.try_join_next().is_some() {}
+            if additions != Revocations::default() {
                 for neighbor in list_neighbors().await {
-                    let (pool, request) =
-                        (self.pool.clone(), Request::AddRevocations(additions.clone()));
+                    let Some(request) = self.build_push(neighbor, &additions) else { continue };
+                    let pool = self.pool.clone();
                     pushes.spawn(async move {
                         timeout(CALL_TIMEOUT, pool.call(neighbor, request)).await
                     });
                 }
-                known = list;
             }
+            known = list;
             let result = self.store_list().await;
             if let Err(error) = &result
                 && is_stored
@@ -196,9 +230,21 @@ impl RevocationExchange {
             }
             tokio::select! {
                 _ = changes.changed() => {}
+                _ = levels.changed() => {}
                 () = sleep(STORE_RETRY_INTERVAL), if !is_stored => {}
             }
         }
+    }
+
+    /// Returns the part of `additions` that `neighbor` accepts from this peer and needs, if any.
+    fn build_push(&self, neighbor: Contact, additions: &Revocations) -> Option<Request> {
+        let mut list = additions.clone();
+        if self.pool.network().identity().is_storage_peer() {
+            list = Revocations { signed_lists: list.signed_lists, ..Revocations::default() };
+        } else if self.pool.is_storage_peer(neighbor.into()) == Some(false) {
+            list.signed_lists.clear();
+        }
+        (list != Revocations::default()).then_some(Request::AddRevocations(list))
     }
 
     /// Rewrites the files whose part of the list has changed.

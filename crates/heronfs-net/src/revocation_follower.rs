@@ -22,7 +22,7 @@ pub struct RevocationFollower {
 }
 
 impl RevocationFollower {
-    /// Fetches the list from the peers that `pool` is connected to, now and periodically, until
+    /// Fetches the list from the index peers that `pool` is connected to, now and periodically, until
     /// the last clone is dropped. Must be called inside a tokio runtime.
     pub fn start(pool: ControlPool) -> Self {
         let (sender, valid_until) = watch::channel(BootTime::ZERO);
@@ -52,7 +52,7 @@ impl RevocationFollower {
 async fn refresh_list(pool: &ControlPool, valid_until: &watch::Sender<BootTime>) {
     let mut failure_count = 0_usize;
     loop {
-        let (targets, requested_at) = (pool.list_targets(), BootTime::now());
+        let (targets, requested_at) = (pool.list_index_peers(), BootTime::now());
         if let Some(index) = failure_count.checked_rem(targets.len())
             && pool.fetch_revocations(targets[index]).await.is_ok()
         {

@@ -117,6 +117,8 @@ mod tests {
         let mut file = FixtureFile::open("signed", Format::Stored);
         file.check_type::<super::SignedStatement>("SignedStatement", |_, _| true);
         file.check_type::<crate::capability::Claims>("Claims", |_, _| true);
+        file.check_type::<crate::capability::Delegation>("Delegation", |_, _| true);
+        file.check_type::<crate::signed_revocations::Statement>("RevocationStatement", |_, _| true);
         file.assert_compatible();
     }
 }

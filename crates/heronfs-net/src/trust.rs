@@ -19,6 +19,7 @@ use crate::capability::{CapabilityCache, CapabilityExpiry};
 use crate::certificate::CertificateFields;
 use crate::chain_claims::ChainClaims;
 use crate::revocation::RevocationList;
+use crate::signed_revocations::SignedList;
 use crate::validity_extension::ValidityExtension;
 
 /// 1975-01-01, from which every certificate is valid. A clock without a battery restarts at 1970.
@@ -32,6 +33,8 @@ const MAX_CACHED_SIGNATURES: usize = 1024;
 pub(crate) struct TrustStore {
     anchors: [TrustAnchor<'static>; 1],
     pub revocations: Arc<RevocationList>,
+    /// The lists that a storage peer passes on, the newest first.
+    pub signed_lists: Mutex<Vec<SignedList>>,
     pub signature_cache: CachingEd25519,
     pub capability_cache: Mutex<CapabilityCache>,
     pub capability_expiry: RwLock<CapabilityExpiry>,
@@ -44,6 +47,7 @@ impl TrustStore {
         Ok(Self {
             anchors: [anchor.to_owned()],
             revocations: Arc::default(),
+            signed_lists: Mutex::default(),
             signature_cache: CachingEd25519::default(),
             capability_cache: Mutex::default(),
             capability_expiry: RwLock::default(),

@@ -6,6 +6,7 @@
 mod config;
 mod contention;
 mod driver;
+mod index_directory;
 mod peer_core;
 pub mod repair_rate;
 pub mod uptime;

@@ -117,7 +117,8 @@ pub enum Request {
         /// The hash of the caller's list. The reply is empty if the peer has the same list.
         digest: [u8; 32],
     },
-    /// Revokes credentials or grants. For administrators and peers. The reply is an empty
+    /// Revokes credentials or grants. For administrators and index peers; a storage peer only passes on
+    /// signed lists. The reply is an empty
     /// [`Response::Revocations`].
     AddRevocations(Revocations),
     /// Like [`Self::Locate`], but a peer without an answer of its own first forwards the request
@@ -169,6 +170,31 @@ impl Request {
                 | Self::Group(_)
                 | Self::ListIndexPeers
         )
+    }
+
+    /// Returns whether a storage peer may make this request. No reply to one has a name in it.
+    pub fn is_permitted_to_storage_peer(&self) -> bool {
+        match self {
+            Self::Index { request: IndexRequest::Query { query, .. }, .. } => matches!(
+                query,
+                Query::GetSequence
+                    | Query::GetBlobStatuses(_)
+                    | Query::GetSegmentHashes(_)
+                    | Query::GetDeletedVolume(_)
+            ),
+            Self::AddRevocations(list) => list.is_empty(),
+            request => matches!(
+                request,
+                Self::Locate(_)
+                    | Self::Resolve(_)
+                    | Self::Forward(_)
+                    | Self::ConfirmCopies(_)
+                    | Self::CompareCopies(_)
+                    | Self::ListRevocations { .. }
+                    | Self::GetFeatureLevels
+                    | Self::Group(GroupRequest::GetStatus(_))
+            ),
+        }
     }
 
     /// Returns what to send to a storage peer instead of this request, or `None` if the call fails.

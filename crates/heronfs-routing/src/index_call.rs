@@ -1,10 +1,13 @@
 //! The hedged delivery of one request to an index group.
 
 use std::collections::BTreeSet;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use heronfs_proto::consensus::MIN_VOTER_COUNT;
-use heronfs_proto::control::{Answer, CallError, GroupQuery, Request, Response, Subject, Target};
+use heronfs_proto::control::{
+    Answer, CallError, GroupQuery, Location, Request, Response, Subject, Target,
+};
 use heronfs_proto::index::{
     Consistency, IndexError, IndexRequest, IndexResponse, Query, Reply, UploadRequest,
 };
@@ -27,6 +30,10 @@ const MIN_POLL_HEDGE_DELAY: Duration = Duration::from_millis(100);
 const EXISTENCE_CHECK_DELAY: Duration = Duration::from_millis(500);
 /// Voters that have not answered for this long may be a minority in their part of a split ring.
 const EVERY_SEED_DELAY: Duration = Duration::from_secs(3);
+/// This many of the index peers that a storage peer names are asked before the remaining seeds.
+const PREFERRED_RELAY_COUNT: usize = 3;
+/// A call follows the lists of storage peers to at most this many index peers.
+const MAX_NAMED_RELAY_COUNT: usize = 24;
 /// During an outage, the interval between lookups of the voters grows to this.
 const MAX_LOOKUP_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -47,6 +54,8 @@ pub struct IndexCall {
     caller: Option<Identity>,
     /// The voters not yet asked in this round. A target without a peer ID is a relay.
     unasked_targets: Vec<Target>,
+    /// The index peers that storage peers have named as relays.
+    named_relays: BTreeSet<SocketAddr>,
     /// The targets that failed since the last hedge. They are not asked again before the next one.
     failed_targets: Vec<Target>,
     /// The voters that have rejected the handshake.
@@ -113,6 +122,7 @@ impl IndexCall {
             class,
             caller,
             unasked_targets,
+            named_relays: BTreeSet::new(),
             failed_targets: Vec::new(),
             rejecting_targets: BTreeSet::new(),
             is_backing_off: false,
@@ -248,7 +258,8 @@ impl IndexCall {
                 let hint = match self.group {
                     Group::Root => {
                         "; the voters are unreachable, or the cluster is not founded yet. `heronfs \
-                         status` shows whether a seed has joined the ring"
+                         status` shows whether a seed has joined the ring, and whether a storage \
+                         peer still has the log"
                     }
                     _ => "",
                 };
@@ -396,6 +407,31 @@ impl IndexCall {
         }
     }
 
+    /// Continues with the index peers that a storage peer has named instead of relaying the query.
+    fn queue_named_relays(&mut self, now: BootTime, target: Target, location: Location) {
+        let Location { responder, mut nearest, .. } = location;
+        self.delivery_count -= 1;
+        self.router.add_index_peers(now, &nearest);
+        self.router.record_storage_peer(now, target.address, responder);
+        let offset = self.router.lock_state().rotation % nearest.len().max(1);
+        nearest.rotate_left(offset);
+        // A later list may be as stale as the first, so it does not precede the seeds.
+        let preferred_count = if self.named_relays.is_empty() { PREFERRED_RELAY_COUNT } else { 0 };
+        for (index, Contact { address, .. }) in nearest.into_iter().enumerate() {
+            if self.named_relays.len() < MAX_NAMED_RELAY_COUNT
+                && self.calls.iter_pending().all(|call| call.target.address != address)
+                && self.named_relays.insert(address)
+            {
+                self.unasked_targets.retain(|queued| *queued != address.into());
+                let position = if index < preferred_count { index } else { usize::MAX };
+                self.unasked_targets
+                    .insert(position.min(self.unasked_targets.len()), address.into());
+            }
+        }
+        self.ask_healthiest_target(now);
+        self.advance_children(now);
+    }
+
     /// Continues without relays. A lookup and the voters themselves tell why the query fails.
     fn abandon_relays(&mut self, now: BootTime) {
         self.delivery_count -= 1;
@@ -477,6 +513,9 @@ impl Procedure for IndexCall {
             Ok(Response::Relayed { response, voters }) => {
                 self.router.set_voters(now, self.key, voters);
                 return self.handle_answer(now, call, response);
+            }
+            Ok(Response::Location(location)) if call.target.peer_id.is_none() => {
+                return self.queue_named_relays(now, call.target, location);
             }
             Ok(_) if call.target.peer_id.is_none() => {
                 // The lookup of the voters then uses this connection, and waits if it is slow.

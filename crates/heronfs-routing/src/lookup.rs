@@ -227,7 +227,7 @@ impl Lookup {
         }
         self.unasked_seeds = self.router.list_seeds();
         self.unasked_seeds.reverse();
-        let cached = self.router.list_nearest(self.key, MAX_REPLIES_PER_ROUND / 2);
+        let cached = self.list_cached_contacts(now);
         let is_responsive = |contact: &Contact| {
             self.router.get_health(now, (*contact).into()) == Health::Responsive
         };
@@ -236,6 +236,21 @@ impl Lookup {
         }
         self.add_candidates(cached);
         self.ask_candidates(now);
+    }
+
+    /// Storage peers are nearer to most keys than any index peer, so a lookup among the index peers
+    /// starts at few of them, and only for lack of an index peer.
+    fn list_cached_contacts(&self, now: BootTime) -> Vec<Contact> {
+        let list_nearest = |it| self.router.list_nearest(self.key, MAX_REPLIES_PER_ROUND / 2, it);
+        let is_suspect = |contact: &Contact| self.router.is_suspect(now, (*contact).into());
+        let is_for_index = self.subject.is_routed_by_index_peers();
+        let mut contacts = list_nearest(is_for_index);
+        if is_for_index && contacts.iter().all(is_suspect) {
+            let mut others = list_nearest(false);
+            others.sort_by_key(|it| (is_suspect(it), it.peer_id.ring_key().distance_to(self.key)));
+            contacts.extend(others.into_iter().take(2 * PARALLEL_CALL_COUNT));
+        }
+        contacts
     }
 
     fn get_candidate_key(&self, target: Target) -> Option<(u64, Target)> {
@@ -302,9 +317,10 @@ impl Lookup {
     /// A peer without neighbors is the whole swarm of every key, which is too small for any purpose.
     fn is_useful(&self, answer: &Answer) -> bool {
         match (self.subject, answer) {
-            (Subject::Swarm(_) | Subject::Placement(_), Answer::Peers(peers)) => {
-                peers.len() >= MIN_COPIES.into()
-            }
+            (
+                Subject::Swarm(_) | Subject::IndexSwarm(_) | Subject::Placement(_),
+                Answer::Peers(peers),
+            ) => peers.len() >= MIN_COPIES.into(),
             _ => !answer.is_empty(),
         }
     }
@@ -340,7 +356,10 @@ impl Lookup {
         self.router.record_zones(zones);
         self.has_reply = true;
         self.router.record_reply(now, responder.into());
-        self.router.add_contacts(now, nearest.iter().copied());
+        match self.subject.is_routed_by_index_peers() {
+            true => self.router.add_index_peers(now, &nearest),
+            false => self.router.add_contacts(now, nearest.iter().copied()),
+        }
         self.set_progress(responder.into(), Progress::Replied);
         let has_neighbor = nearest.iter().any(|contact| *contact != responder);
         self.add_candidates(nearest);

@@ -27,6 +27,8 @@ pub enum RelayMode {
     Branching,
     /// [`Request::Forward`]: only the nearest neighbor is asked.
     SinglePath,
+    /// Like [`Self::Branching`], at a storage peer whose lookup any index peer can continue.
+    ToIndexPeers,
 }
 
 /// Forwards a lookup to neighbors that are nearer to the key, which bounds the hops.
@@ -55,10 +57,14 @@ impl Relay {
         location: Location,
     ) -> Self {
         let get_distance = |contact| get_distance(subject, &location.extra_positions, contact);
-        let is_nearer =
-            |contact: &Contact| get_distance(*contact) < get_distance(location.responder);
+        let is_nearer = |contact: &Contact| {
+            mode == RelayMode::ToIndexPeers
+                || get_distance(*contact) < get_distance(location.responder)
+        };
         let (first_request, call_count) = match mode {
-            RelayMode::Branching => (Request::Resolve(subject), usize::MAX),
+            RelayMode::Branching | RelayMode::ToIndexPeers => {
+                (Request::Resolve(subject), usize::MAX)
+            }
             RelayMode::SinglePath => (Request::Forward(subject), 1),
         };
         let requests = iter::once(first_request).chain(iter::repeat(Request::Forward(subject)));

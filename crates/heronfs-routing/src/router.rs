@@ -56,6 +56,8 @@ pub(crate) enum Health {
 struct CachedContact {
     address: SocketAddr,
     health: Health,
+    /// A peer has named it as an index peer. Only its certificate proves that.
+    is_index_peer: bool,
     updated_at: BootTime,
     /// The key and the time of its last answer in each [`CallClass`].
     last_answers: [Option<(RingKey, BootTime)>; CLASS_COUNT],
@@ -76,6 +78,10 @@ pub(crate) struct State {
     host_peer_address: Option<SocketAddr>,
     /// The seed or host peer that replied last, unless it has failed since.
     pub(crate) entry_address: Option<SocketAddr>,
+    /// The entry addresses at which a storage peer has answered, which relays no query.
+    pub(crate) storage_addresses: BTreeSet<SocketAddr>,
+    /// The index peer that relayed a query last while `entry_address` was one of those.
+    pub(crate) relay_address: Option<SocketAddr>,
     /// The peer that runs the procedures, if it relays its own lookups.
     local_relay: Option<Contact>,
     /// Whether a seed may relay the first index queries.
@@ -179,6 +185,32 @@ impl Router {
         }
     }
 
+    /// Like [`Self::add_contacts`], for the lookups that are routed among the index peers.
+    pub fn add_index_peers(&self, now: BootTime, contacts: &[Contact]) {
+        self.add_contacts(now, contacts.iter().copied());
+        let mut state = self.lock_state();
+        for contact in contacts {
+            state.contacts.entry(contact.peer_id).and_modify(|it| it.is_index_peer = true);
+        }
+    }
+
+    /// Records that the storage peer `responder` has answered at `address`.
+    pub(crate) fn record_storage_peer(
+        &self,
+        now: BootTime,
+        address: SocketAddr,
+        responder: Contact,
+    ) {
+        let mut state = self.lock_state();
+        state.contacts.entry(responder.peer_id).and_modify(|it| it.is_index_peer = false);
+        state.relay_address.take_if(|relay| *relay == address);
+        if state.list_entry_addresses().contains(&address) {
+            state.storage_addresses.insert(address);
+            drop(state);
+            self.record_reply(now, address.into());
+        }
+    }
+
     /// Returns the cached voters of `group`, the presumed leader first.
     pub fn list_voters(&self, group: RingKey) -> Vec<Contact> {
         self.lock_state().list_voters(group)
@@ -225,9 +257,14 @@ impl Router {
         state.is_failing = health == Health::Suspect;
         match target.peer_id {
             Some(peer_id) => state.insert_contact(now, Contact { peer_id, address }, health),
-            None if health == Health::Responsive => state.entry_address = Some(address),
-            None => {}
+            None if health != Health::Responsive => {}
+            // A storage peer stays the entry, so that lookups do not load the index peers.
+            None if state.has_storage_entry() && !state.storage_addresses.contains(&address) => {
+                state.relay_address = Some(address);
+            }
+            None => state.entry_address = Some(address),
         }
+        state.relay_address.take_if(|relay| *relay == address && health == Health::Suspect);
         state.entry_address.take_if(|entry| *entry == address && health == Health::Suspect);
     }
 
@@ -295,11 +332,17 @@ impl Router {
         random.random_range(delay / 2..=delay)
     }
 
-    /// Returns up to `count` cached contacts on each side of `key`.
-    pub(crate) fn list_nearest(&self, key: RingKey, count: usize) -> Vec<Contact> {
+    /// Returns up to `count` cached contacts on each side of `key`; with `is_for_index`, only index peers.
+    pub(crate) fn list_nearest(
+        &self,
+        key: RingKey,
+        count: usize,
+        is_for_index: bool,
+    ) -> Vec<Contact> {
         let state = self.lock_state();
         let position = PeerId(u128::from(key.0) << 64);
         let clockwise = state.contacts.range(position..).chain(state.contacts.range(..position));
+        let clockwise = clockwise.filter(|(_, cached)| cached.is_index_peer || !is_for_index);
         let nearest = clockwise.clone().take(count).chain(clockwise.rev().take(count));
         nearest.map(|(&peer_id, cached)| Contact { peer_id, address: cached.address }).collect()
     }
@@ -392,6 +435,10 @@ impl State {
         preferred.chain(after).chain(before).copied().filter(|&seed| listed.insert(seed)).collect()
     }
 
+    pub(crate) fn has_storage_entry(&self) -> bool {
+        self.entry_address.is_some_and(|entry| self.storage_addresses.contains(&entry))
+    }
+
     pub(crate) fn has_live_entry(&self) -> bool {
         self.entry_address.or(self.host_peer_address).is_some()
     }
@@ -420,6 +467,7 @@ impl State {
         let cached = CachedContact {
             address: contact.address,
             health,
+            is_index_peer: previous.is_some_and(|cached| cached.is_index_peer),
             updated_at: now,
             last_answers: previous.map(|cached| cached.last_answers).unwrap_or_default(),
             read_latencies: previous.map(|cached| cached.read_latencies).unwrap_or_default(),

@@ -32,7 +32,7 @@ pub(crate) struct IndexUsage {
 
 impl State {
     /// Counts a new call to `group`, and returns its targets in order. A target without a peer ID
-    /// is a seed that relays the query.
+    /// is a seed that relays the query, or names index peers that do.
     pub(crate) fn choose_index_targets(
         &mut self,
         now: BootTime,
@@ -65,11 +65,14 @@ impl State {
             && is_short_client
             && class != CallClass::IndexWrite
             && !has_connected_voter;
-        let relays = match uses_relay {
-            true if voters.is_empty() => self.list_entry_addresses(),
-            true => Vec::from_iter(self.entry_address),
-            false => Vec::new(),
-        };
+        let last_relay =
+            if self.has_storage_entry() { self.relay_address } else { self.entry_address };
+        let mut relays = Vec::from_iter(last_relay.filter(|_| uses_relay));
+        if uses_relay && voters.is_empty() {
+            relays.extend(
+                self.list_entry_addresses().into_iter().filter(|it| Some(*it) != last_relay),
+            );
+        }
         relays.into_iter().map(Target::from).chain(voters.into_iter().map(Target::from)).collect()
     }
 

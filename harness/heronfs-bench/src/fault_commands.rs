@@ -11,6 +11,7 @@ use anyhow::{Context, Result, ensure};
 use heronfs_bench::{RunOptions, record_history};
 use heronfs_check::check_history;
 use heronfs_check::history::History;
+use heronfs_proto::enrollment::MachineTerms;
 use humantime::parse_duration;
 
 /// Set in the process that runs inside the private namespaces.
@@ -47,9 +48,12 @@ pub struct RunArguments {
     /// Read through the cache of a peer, and also pause, kill and corrupt that
     #[arg(long)]
     cache: bool,
-    /// Enroll the peers that are not seeds, with certificates of this lifetime
+    /// Enroll all but the index peers, with certificates of this lifetime
     #[arg(long, value_parser = parse_duration)]
     certificate_lifetime: Option<Duration>,
+    /// Keep the fleet credential on this many peers, and enroll the others as storage peers
+    #[arg(long, value_parser = clap::value_parser!(u16).range(5..))]
+    index_peers: Option<u16>,
 }
 
 pub fn run_faults(arguments: RunArguments) -> Result<()> {
@@ -85,7 +89,9 @@ fn record_and_save(arguments: RunArguments) -> Result<History> {
         s3_client_count: arguments.s3_clients,
         has_partitions: arguments.partitions,
         has_cache: arguments.cache,
-        certificate_lifetime: arguments.certificate_lifetime,
+        certificate_lifetime: (arguments.certificate_lifetime)
+            .or(arguments.index_peers.map(|_| MachineTerms::default().certificate_lifetime)),
+        index_peer_count: arguments.index_peers.map_or(0, usize::from),
         ..RunOptions::new(path::absolute(program)?, path::absolute(arguments.directory)?)
     };
     let history = record_history(&options)?;

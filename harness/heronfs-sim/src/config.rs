@@ -19,6 +19,8 @@ pub struct SimulationConfig {
     pub parameters: ClusterParameters,
     /// The number of peers, from the first one added, whose addresses are the seeds.
     pub seed_peer_count: usize,
+    /// The peers that are added after this many are storage peers.
+    pub index_peer_count: usize,
     /// The one-way latency. Each pair of hosts has one constant value from this range.
     pub latency: Range<Duration>,
     /// The links, and the time for which a chunk occupies a disk.
@@ -48,6 +50,7 @@ impl SimulationConfig {
             seed,
             parameters: ClusterParameters::default(),
             seed_peer_count: 3,
+            index_peer_count: usize::MAX,
             latency: Duration::from_micros(100)..Duration::from_millis(1),
             hardware: Profile::GIGABIT.with_disks(0.05),
             disk_latency: Duration::from_micros(200)..Duration::from_millis(5),
@@ -74,9 +77,22 @@ pub struct NetworkConditions {
     pub reset_probability: f64,
 }
 
+/// The credential of a peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PeerRole {
+    /// It has the fleet credential.
+    Index,
+    /// It still has that, but is enrolled.
+    Demoted,
+    /// It has only a machine's certificate.
+    Storage,
+}
+
 /// What the driver of a peer is configured with or measures.
 #[derive(Clone, Debug)]
 pub struct PeerSettings {
+    /// What its certificate and its data directory make of it.
+    pub role: PeerRole,
     /// The failure domain; empty for none.
     pub zone: String,
     /// The disk space that chunks may use.
@@ -92,6 +108,7 @@ pub struct PeerSettings {
 impl Default for PeerSettings {
     fn default() -> Self {
         Self {
+            role: PeerRole::Index,
             zone: String::new(),
             capacity_bytes: 1 << 40,
             max_position_count: heronfs_proto::MAX_POSITION_COUNT,

@@ -204,6 +204,7 @@ impl Simulation {
     /// Adds a powered-off host with a copy of a peer's data directory, the identity included.
     pub fn clone_peer(&mut self, host_id: HostId) -> HostId {
         let clone_id = self.add_peer(self.hosts[host_id.0].settings.clone());
+        self.hosts[clone_id.0].settings.role = self.hosts[host_id.0].settings.role;
         self.hosts[clone_id.0].contact.peer_id = self.hosts[host_id.0].peer_id();
         self.restore_disk(clone_id, self.back_up_disk(host_id));
         clone_id

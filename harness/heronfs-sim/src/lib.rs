@@ -24,14 +24,16 @@ mod network;
 mod peer;
 mod random_faults;
 mod random_run;
+mod roles;
 mod simulation;
 mod timeouts;
 
 pub use client::{CachedFile, ClientIo, FileVersion, OperationHandle};
-pub use config::{NetworkConditions, PeerSettings, SimulationConfig};
+pub use config::{NetworkConditions, PeerRole, PeerSettings, SimulationConfig};
 pub use disk::Backup;
 pub use host::HostId;
 pub use lost_log_run::run_lost_log_seed;
 pub use peer::RetirementStart;
-pub use random_run::{RunReport, run_seed, run_seed_with_packs};
+pub use random_run::{RunReport, run_seed, run_seed_with_packs, run_seed_with_roles};
+pub use roles::IndexPeerLoad;
 pub use simulation::{Counters, Simulation};

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use clap::{Parser, Subcommand};
 use heronfs_check::figures::format_summary;
-use heronfs_sim::{RunReport, campus, run_lost_log_seed, run_seed, run_seed_with_packs};
+use heronfs_sim::{
+    RunReport, campus, run_lost_log_seed, run_seed, run_seed_with_packs, run_seed_with_roles,
+};
 use parking_lot::Mutex;
 use tracing_subscriber::EnvFilter;
 
@@ -36,6 +38,9 @@ struct Arguments {
     /// Write mostly small files, which share segments
     #[arg(long, conflicts_with = "lost_log")]
     packs: bool,
+    /// Add storage peers, which cannot vote.
+    #[arg(long, conflicts_with_all = ["lost_log", "packs"])]
+    roles: bool,
     /// Stop after this many violations.
     #[arg(long, default_value_t = 20)]
     max_violations: usize,
@@ -79,6 +84,7 @@ fn run_random_seeds(arguments: &Arguments) -> ExitCode {
     let run_seed = match (arguments.lost_log, arguments.packs) {
         (true, _) => run_lost_log_seed,
         (_, true) => run_seed_with_packs,
+        _ if arguments.roles => run_seed_with_roles,
         _ => run_seed,
     };
     let run_seeds = || {

@@ -14,7 +14,7 @@ use rand::RngExt;
 
 use crate::event::{Event, LocalEvent, Payload};
 use crate::host::{HostState, get_address_index};
-use crate::{HostId, NetworkConditions, Simulation};
+use crate::{HostId, IndexPeerLoad, NetworkConditions, Simulation};
 
 /// The daemon's timeouts of the TCP and TLS handshakes.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(3500);
@@ -38,6 +38,7 @@ pub(crate) struct Network {
     /// The ends of the last message that was a step of an election, a recovery, a membership
     /// change or a drop. Random faults aim at those.
     pub last_protocol_step: Option<[HostId; 2]>,
+    pub index_peer_load: IndexPeerLoad,
     /// Nothing from the source arrives at the destination before this time.
     stalled_until: BTreeMap<(HostId, HostId), Duration>,
     last_stall_end: Duration,
@@ -222,6 +223,11 @@ impl Simulation {
             }
             return;
         }
+        let payload = match self.check_roles(source, destination, payload) {
+            Ok(payload) => payload,
+            Err(Payload::Request { token, .. }) => return self.fail_undelivered_call(token, true),
+            Err(_) => return,
+        };
         match payload {
             Payload::Message { sender_id, message } => {
                 self.handle_peer_input(destination, PeerInput::Message(sender_id, message));

@@ -441,7 +441,9 @@ impl FaultInjector {
                 damage_chunks(simulation, host_id, chunk_count, Simulation::remove_chunk_file);
             }
             Fault::Permanent => {
-                if simulation.peer_hosts.len() >= MIN_PEER_COUNT_FOR_PERMANENT_FAULTS {
+                if simulation.count_index_peers(&simulation.peer_hosts)
+                    >= MIN_PEER_COUNT_FOR_PERMANENT_FAULTS
+                {
                     let is_firewall = simulation.random.random();
                     self.permanent_faults.push((host_id, is_firewall));
                     apply_permanent_fault(simulation, host_id, is_firewall);

@@ -29,6 +29,8 @@ const MILD_SEED_PERIOD: u64 = 8;
 const LEAK_CHECK_SEED_PERIOD: u64 = 15;
 /// One of this many runs ends with failures in a full cluster, and one with read-only disks.
 const FINAL_FAULT_SEED_PERIOD: u64 = 7;
+/// One of this many runs with storage peers starts without them, and migrates.
+const MIGRATION_SEED_PERIOD: u64 = 3;
 const CLIENT_COUNT: usize = 3;
 /// Clients write these concurrently.
 const SHARED_PATH_COUNT: usize = 4;
@@ -76,18 +78,32 @@ pub struct RunReport {
 /// # Panics
 /// If an invariant is violated, or the cluster does not converge after the faults.
 pub fn run_seed(seed: u64) -> RunReport {
-    run_random_cluster(seed, false)
+    run_random_cluster(seed, Variant::Plain)
 }
 
 /// Like [`run_seed`], but most files have one chunk and are packed, so that live and dead ones share
 /// their segments.
 pub fn run_seed_with_packs(seed: u64) -> RunReport {
-    run_random_cluster(seed, true)
+    run_random_cluster(seed, Variant::Packs)
 }
 
-fn run_random_cluster(seed: u64, packs_files: bool) -> RunReport {
+/// Like [`run_seed`], with up to 60 storage peers beside the index peers. In some runs they are index
+/// peers at first, and are enrolled when the faults begin.
+pub fn run_seed_with_roles(seed: u64) -> RunReport {
+    run_random_cluster(seed, Variant::Roles)
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Variant {
+    Plain,
+    Packs,
+    Roles,
+}
+
+fn run_random_cluster(seed: u64, variant: Variant) -> RunReport {
+    let packs_files = variant == Variant::Packs;
     let is_mild = seed % MILD_SEED_PERIOD == MILD_SEED_PERIOD - 1;
-    let mut simulation = start_cluster(seed, is_mild);
+    let (mut simulation, demoted_ids) = start_cluster(seed, is_mild, variant == Variant::Roles);
     let volume: Name = "data".parse().expect("the name is valid");
     let root = RemotePath::from_volume(volume.clone());
     let build_path = |index| root.join(&format!("file{index}")).expect("the name is valid");
@@ -111,6 +127,7 @@ fn run_random_cluster(seed: u64, packs_files: bool) -> RunReport {
     });
     let groups = vec![root.group_key(), root.group_key(), RingKey::root_group()];
     let mut injector = FaultInjector::new(&mut simulation, clients, groups, is_mild);
+    demoted_ids.into_iter().for_each(|host_id| simulation.demote_peer(host_id));
     injector.inject_faults(&mut simulation, FAULT_PHASE_DURATION);
     is_stopped.set(true);
     tracing::info!(time = ?simulation.now(), "the faults have ended");
@@ -159,7 +176,8 @@ fn run_random_cluster(seed: u64, packs_files: bool) -> RunReport {
     }
 }
 
-fn start_cluster(seed: u64, is_mild: bool) -> Simulation {
+/// Also returns the peers to demote.
+fn start_cluster(seed: u64, is_mild: bool, has_roles: bool) -> (Simulation, Vec<HostId>) {
     let mut random = ChaCha8Rng::seed_from_u64(!seed);
     let mut config = SimulationConfig::new(seed);
     config.parameters.target_copies = MAX_COPIES.min(random.random_range(MIN_COPIES..10));
@@ -184,14 +202,22 @@ fn start_cluster(seed: u64, is_mild: bool) -> Simulation {
         _ => random.random_range(9..15),
     };
     let zone_count = random.random_range(1..5);
-    for index in 0..peer_count {
+    let further_count =
+        if has_roles { *[2, 10, 60].choose(&mut random).expect("there are counts") } else { 0 };
+    let is_migration =
+        peer_count >= TARGET_VOTER_COUNT && seed.is_multiple_of(MIGRATION_SEED_PERIOD);
+    if has_roles {
+        simulation.config.index_peer_count = peer_count + usize::from(is_migration) * further_count;
+    }
+    for index in 0..peer_count + further_count {
         let zone = format!("zone{}", index % zone_count);
         let uptime = UptimeRating::from_setting(random.random_bool(0.7));
         simulation.add_peer(PeerSettings { zone, uptime, ..PeerSettings::default() });
     }
     simulation.list_peers().into_iter().for_each(|host_id| simulation.start_peer(host_id));
     simulation.advance_time(Duration::from_secs(4));
-    simulation
+    let demoted_ids = simulation.list_peers().into_iter().skip(peer_count).filter(|_| is_migration);
+    (simulation, demoted_ids.collect())
 }
 
 /// Returns the retention of the volume.
@@ -317,7 +343,7 @@ fn check_reclaim(simulation: &mut Simulation, files: &[FileVersion], retention: 
 /// the fault is permanent only now that no index group is in a recovery.
 fn check_repair_of_read_only_disks(simulation: &mut Simulation, files: &[FileVersion]) {
     let mut peers = simulation.list_peers_in_service();
-    if peers.len() >= TARGET_VOTER_COUNT {
+    if simulation.count_index_peers(&peers) >= TARGET_VOTER_COUNT {
         peers.shuffle(&mut simulation.random);
         peers[..2].iter().for_each(|&host_id| simulation.set_disk_read_only(host_id, true));
         simulation.wait_until(DISK_FAILURE_TIMEOUT, |simulation| {
@@ -332,7 +358,7 @@ fn check_repair_of_read_only_disks(simulation: &mut Simulation, files: &[FileVer
 /// peers remain for a quorum.
 fn check_loss_of_two_peers(simulation: &mut Simulation, root: RemotePath) {
     let mut peers = simulation.list_peers_in_service();
-    if peers.len() >= 5 {
+    if simulation.count_index_peers(&peers) >= 5 {
         peers.shuffle(&mut simulation.random);
         for &host_id in &peers[..2] {
             simulation.power_off(host_id);

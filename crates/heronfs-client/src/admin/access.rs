@@ -200,9 +200,9 @@ impl Client {
         join_all(peers.into_iter().map(push)).await
     }
 
-    /// Sends `revocations` to one swarm, from which they spread. Three peers must accept them.
+    /// Sends `revocations` to up to 20 index peers, from which they spread. Three peers must accept them.
     async fn push_revocations(&self, revocations: Revocations) -> Result<()> {
-        let peers = self.look_up_swarm(RingKey::root_group()).await?;
+        let peers = self.look_up_index_swarm(RingKey::root_group()).await?;
         let results = self.send_revocations(peers, revocations).await;
         let is_stored = |response: &&Response| matches!(response, Response::Revocations(list) if list.is_empty());
         let accepted_count = results.iter().flatten().count();

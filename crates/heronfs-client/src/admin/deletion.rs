@@ -51,7 +51,7 @@ impl Client {
     async fn free_group(&self, volume_id: VolumeId) {
         let key = volume_id.ring_key();
         let mut peers = BTreeSet::from_iter(self.router().list_voters(key));
-        peers.extend(self.look_up_swarm(key).await.into_iter().flatten());
+        peers.extend(self.look_up_index_swarm(key).await.into_iter().flatten());
         join_all(peers.into_iter().map(|peer| self.wait_until_freed(peer, volume_id))).await;
     }
 

@@ -11,7 +11,8 @@ use futures::{StreamExt, TryStreamExt};
 use heronfs_net::write_private_file;
 use heronfs_proto::admin::PeerSummary;
 use heronfs_proto::consensus::{
-    GenesisRecord, GroupRequest, GroupResponse, MIN_VOTER_COUNT, TARGET_VOTER_COUNT, rank_founders,
+    CANDIDATE_COUNT_PER_SIDE, GenesisRecord, GroupRequest, GroupResponse, MIN_VOTER_COUNT,
+    TARGET_VOTER_COUNT, rank_founders, select_candidates,
 };
 use heronfs_proto::control::{Answer, Request, Response, Subject};
 use heronfs_proto::index::{
@@ -51,7 +52,7 @@ impl Client {
         self.wait_for_peers(min_peer_count.max(MIN_VOTER_COUNT)).await?;
         let volume_id = VolumeId::new("", rand::random());
         // The level rises only once a root group exists, which may be unreachable now.
-        let swarm = self.look_up_swarm(RingKey::root_group()).await?;
+        let swarm = self.look_up_index_swarm(RingKey::root_group()).await?;
         let levels = self.request_levels(swarm, Request::GetFeatureLevels).await;
         let is_founded = levels.iter().flatten().any(|levels| levels.finalized > FeatureLevel::MIN);
         let founders =
@@ -125,10 +126,32 @@ impl Client {
 
     /// Returns the swarm of `key`, nearest first, as several of its members see it.
     pub async fn look_up_swarm(&self, key: RingKey) -> Result<Vec<Contact>> {
-        let answer = self.look_up_merged(Subject::Swarm(key), MIN_VOTER_COUNT).await?;
+        self.look_up_members(Subject::Swarm(key)).await
+    }
+
+    /// Like [`Self::look_up_swarm`], for the index peers that are nearest to `key`.
+    pub async fn look_up_index_swarm(&self, key: RingKey) -> Result<Vec<Contact>> {
+        self.look_up_members(Subject::IndexSwarm(key)).await
+    }
+
+    async fn look_up_members(&self, subject: Subject) -> Result<Vec<Contact>> {
+        let answer = self.look_up_merged(subject, MIN_VOTER_COUNT).await?;
         let mut peers = expect_reply!(answer, Answer::Peers(peers) => peers)?;
-        peers.sort_by_key(|peer| peer.peer_id.ring_key().distance_to(key));
+        peers.sort_by_key(|peer| peer.peer_id.ring_key().distance_to(subject.ring_key()));
         Ok(peers)
+    }
+
+    /// Returns the index peers among which the leader of the group `key` also chooses voters.
+    async fn list_candidates(&self, key: RingKey) -> Result<Vec<Contact>> {
+        let swarm = self.look_up_index_swarm(key).await?;
+        if swarm.len() >= CANDIDATE_COUNT_PER_SIDE
+            && let Ok(Response::IndexPeers(peers)) =
+                self.with_timeout(PEER_TIMEOUT).call_peer(swarm[0], Request::ListIndexPeers).await
+            && peers.len() > swarm.len()
+        {
+            return Ok(select_candidates(key, peers).iter().map(|peer| peer.contact).collect());
+        }
+        Ok(swarm)
     }
 
     pub(super) fn require_admin_role(&self) -> Result<()> {
@@ -197,7 +220,7 @@ impl Client {
             if !is_name_reused && known_voters != Answer::Peers(Vec::new()) {
                 return Ok(None);
             }
-            let candidates = client.select_founders(key, self.look_up_swarm(key).await?).await;
+            let candidates = client.select_founders(key, self.list_candidates(key).await?).await;
             let is_root = key == RingKey::root_group();
             if is_root && !client.lease_root_group(volume_id, candidates.clone()).await {
                 if deadline <= BootTime::now() {

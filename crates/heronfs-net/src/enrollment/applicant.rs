@@ -1,16 +1,18 @@
 //! The end of an enrollment connection that asks for a certificate.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, UdpSocket};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use heronfs_proto::PeerId;
 use heronfs_proto::enrollment::MachineProfile;
 use rcgen::{CertificateParams, PublicKeyData};
 use rustls::pki_types::{CertificateDer, UnixTime};
 use tokio::time::timeout;
+use webpki::EndEntityCert;
 
 use super::protocol::{Reply, Request, SESSION_TIMEOUT, receive_message, send_message};
 use super::token::Application;
@@ -112,18 +114,35 @@ impl Applicant {
         Err(last_error.unwrap_or(EnrollmentError::Unavailable("no seed resolves".to_owned())))
     }
 
-    async fn ask_issuer(
-        &self,
-        address: SocketAddr,
-    ) -> io::Result<Result<IssuedCredential, EnrollmentError>> {
+    /// Returns the one of `seeds` at which a peer with this machine's key issues certificates.
+    pub async fn find_own_address(&self, seeds: &[SocketAddr]) -> Option<SocketAddr> {
+        let get_key_id = |chain: &[CertificateDer<'_>]| {
+            let certificate = EndEntityCert::try_from(chain.first()?).ok()?;
+            Some(PeerId::from_public_key(&certificate.subject_public_key_info()))
+        };
+        let is_local = |seed: &&SocketAddr| UdpSocket::bind((seed.ip(), 0)).is_ok();
+        let compare_key = async |&seed| {
+            let handshake = timeout(CONNECT_TIMEOUT, self.connect(seed)).await.ok()?.ok()?;
+            (get_key_id(&handshake.remote_chain) == get_key_id(&self.chain)).then_some(seed)
+        };
+        join_all(seeds.iter().filter(is_local).map(compare_key)).await.into_iter().flatten().next()
+    }
+
+    async fn connect(&self, address: SocketAddr) -> io::Result<Handshake> {
         let (chain, revocations) = (self.chain.clone(), self.revocations.clone());
         let config = build_applicant_config(&self.key, chain, self.fingerprint, revocations);
         let config = Arc::new(config.map_err(io::Error::other)?);
         let socket = timeout(CONNECT_TIMEOUT, create_socket(address)?.connect(address)).await??;
         let handshake =
             connect_tls(config, socket, address.ip(), vec![build_enrollment_alpn()], || ());
-        let Handshake { mut stream, mut remote_chain, .. } =
-            timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+        timeout(HANDSHAKE_TIMEOUT, handshake).await?
+    }
+
+    async fn ask_issuer(
+        &self,
+        address: SocketAddr,
+    ) -> io::Result<Result<IssuedCredential, EnrollmentError>> {
+        let Handshake { mut stream, mut remote_chain, .. } = self.connect(address).await?;
         send_message(&mut stream, &Request { application: self.application.clone() });
         Ok(match receive_message(&mut stream).await? {
             Reply::Issued { chain, parameters, lifetime } => {

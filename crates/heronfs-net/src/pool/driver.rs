@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use heronfs_proto::control::{CallError, Request, Response, Target};
+use heronfs_proto::enrollment::MachineTerms;
 use heronfs_proto::{BootTime, Contact, FeatureLevel, Identity, Revocations, Role};
 use heronfs_routing::ConnectionState;
 use socket2::{SockRef, TcpKeepalive};
@@ -38,6 +39,14 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
 type Reader = dyn AsyncRead + Send + Unpin;
 type Writer = dyn AsyncWrite + Send + Unpin;
+
+/// The other end of a connection.
+pub(super) struct Remote {
+    pub identity: Identity,
+    /// They apply only to a storage peer.
+    pub terms: MachineTerms,
+    pub address: SocketAddr,
+}
 
 pub(super) struct LinkDriver {
     pub pool: Arc<PoolState>,
@@ -79,14 +88,18 @@ impl LinkDriver {
     /// Runs until the connection ends. `contact` is `None` until an accepted peer names its address.
     pub async fn serve_connection(self, connection: Connection, mut contact: Option<Contact>) {
         self.link.lock_state().connection_state = ConnectionState::Established(BootTime::now());
-        let remote = connection.remote_identity().clone();
         let remote_address = connection.remote_address();
+        let remote = Remote {
+            identity: connection.remote_identity().clone(),
+            terms: connection.remote_terms().cloned().unwrap_or_default(),
+            address: remote_address,
+        };
         if let Err(error) = connection.with_socket(configure_socket) {
             tracing::debug!(%error, "cannot set the options of a control connection");
         }
         let (mut reader, mut writer) = connection.into_split();
         let socket = (&mut reader as _, &mut writer as _);
-        let result = self.exchange_frames(socket, &remote, remote_address, &mut contact).await;
+        let result = self.exchange_frames(socket, &remote, &mut contact).await;
         let was_registered =
             contact.is_some_and(|contact| self.pool.unregister_link(contact.into(), &self.link));
         let Err(error) = result else {
@@ -96,8 +109,8 @@ impl LinkDriver {
         };
         tracing::debug!(%remote_address, %error, "a control connection failed");
         // The handshake is complete, so only the verified remote peer can have sent the alert.
-        if remote.role == Role::Peer {
-            self.handle_alert(&error);
+        if remote.identity.role == Role::Peer {
+            self.handle_alert(&remote.identity, &error);
         }
         self.link.fail_calls(&classify_failure(remote_address, &error));
         if error.kind() == io::ErrorKind::QuotaExceeded {
@@ -116,13 +129,13 @@ impl LinkDriver {
 
     /// A peer of release 0.2.0 knows a machine by its fleet's name, so a machine asks an issuer instead
     /// of concluding from an alert that it is revoked.
-    fn handle_alert(&self, error: &io::Error) {
+    fn handle_alert(&self, remote: &Identity, error: &io::Error) {
         let network = &self.pool.network;
         if network.credential().machine_claims().is_some() {
             if is_revocation_alert(error) || is_expiry_alert(error) {
                 network.renewal_request().notify_waiters();
             }
-        } else if is_revocation_alert(error) {
+        } else if is_revocation_alert(error) && remote.is_index_peer() {
             network.add_revocations(Revocations::from_names([&network.identity().name]));
         }
     }
@@ -131,16 +144,16 @@ impl LinkDriver {
     pub async fn exchange_frames(
         &self,
         (reader, writer): (&mut Reader, &mut Writer),
-        remote: &Identity,
-        remote_address: SocketAddr,
+        remote: &Remote,
         contact: &mut Option<Contact>,
     ) -> io::Result<()> {
-        let receive = self.receive_frames(reader, remote, remote_address, contact);
+        let _ = self.link.has_storage_remote.set(remote.identity.is_storage_peer());
+        let receive = self.receive_frames(reader, remote, contact);
         tokio::pin!(receive);
         tokio::select! {
             result = &mut receive => result,
             // Frames that have already arrived, or a refusal that names the cause, come first.
-            error = self.send_frames(writer, remote.role) => {
+            error = self.send_frames(writer, remote.identity.role) => {
                 timeout(CLOSE_TIMEOUT, receive).await.unwrap_or(Err(error))
             }
             () = self.wait_until_idle() => Ok(()),
@@ -173,11 +186,10 @@ impl LinkDriver {
     async fn receive_frames(
         &self,
         reader: &mut Reader,
-        remote: &Identity,
-        remote_address: SocketAddr,
+        &Remote { identity: ref remote, ref terms, address: remote_address }: &Remote,
         contact: &mut Option<Contact>,
     ) -> io::Result<()> {
-        let is_peer = remote.role == Role::Peer;
+        let (is_peer, is_storage_peer) = (remote.role == Role::Peer, remote.is_storage_peer());
         let (network, budget) = (&self.pool.network, self.pool.get_memory_budget(remote.role));
         let mut release = RemoteRelease::new(remote.role, budget.clone());
         let mut sent_generation = 0;
@@ -205,7 +217,9 @@ impl LinkDriver {
                     if release.is_below(FeatureLevel::LEVEL_2) {
                         tracing::error!(%remote_address, "ignoring a peer: {UPGRADE_STEP}");
                     }
-                    network.raise_feature_level(levels.finalized);
+                    if !is_storage_peer {
+                        network.raise_feature_level(levels.finalized);
+                    }
                     continue;
                 }
                 // One of the two peers is too old for the cluster.
@@ -214,11 +228,19 @@ impl LinkDriver {
                 {
                     continue;
                 }
+                Frame::Message(message) if is_storage_peer && !message.is_permitted_by(terms) => {
+                    tracing::debug!(
+                        name = remote.name,
+                        "a storage peer's message exceeds its role"
+                    );
+                    continue;
+                }
                 Frame::Message(message) if is_peer => {
                     let address = contact.map_or(remote_address, |contact| contact.address);
                     let sender = Contact { peer_id: remote.key_id, address };
                     ControlEvent::Message { sender, message }
                 }
+                Frame::RevokedNames(_) | Frame::RevokedMachines(_) if is_storage_peer => continue,
                 Frame::RevokedNames(names) if is_peer => {
                     network.add_revocations(Revocations::from_names(names));
                     continue;
@@ -247,6 +269,12 @@ impl LinkDriver {
                         responder.reply(Response::Denied(UPGRADE_STEP.to_owned()));
                         continue;
                     }
+                    if is_storage_peer && !request.is_permitted_to_storage_peer() {
+                        let cause =
+                            format!("storage peer {:?} may not make this request", remote.name);
+                        responder.reply(Response::Denied(cause));
+                        continue;
+                    }
                     if let Some(response) =
                         network.answer_by_feature_level(remote, &request, required_level)
                     {
@@ -260,7 +288,11 @@ impl LinkDriver {
                     let identity = remote.clone();
                     ControlEvent::Request { identity, remote_address, request, responder }
                 }
-                Frame::Response { call_id, response } => {
+                Frame::Response { call_id, mut response } => {
+                    if is_storage_peer && let Response::Revocations(list) = &mut response {
+                        let signed_lists = std::mem::take(&mut list.signed_lists);
+                        *list = Revocations { signed_lists, ..Revocations::default() };
+                    }
                     self.link.complete_call(call_id, Ok(response));
                     continue;
                 }

@@ -10,7 +10,7 @@ use tokio::io::BufReader;
 use tokio::time::timeout;
 
 use super::ControlPool;
-use super::driver::LinkDriver;
+use super::driver::{LinkDriver, Remote};
 use super::link::Link;
 use crate::HANDSHAKE_TIMEOUT;
 use crate::host_socket::{HostConnection, HostDial, HostListener, HostService};
@@ -64,10 +64,11 @@ impl LinkDriver {
     /// Returns why the connection has ended.
     async fn serve_host_connection(&self, connection: HostConnection) -> String {
         self.link.lock_state().connection_state = ConnectionState::Established(BootTime::now());
-        let remote = connection.remote.clone();
+        let identity = connection.remote.clone();
         let (reader, mut writer) = tokio::io::split(connection);
         let socket = (&mut BufReader::new(reader) as _, &mut writer as _);
-        match self.exchange_frames(socket, &remote, HOST_PEER_ADDRESS, &mut None).await {
+        let remote = Remote { identity, terms: Default::default(), address: HOST_PEER_ADDRESS };
+        match self.exchange_frames(socket, &remote, &mut None).await {
             Ok(()) => "the connection on this host is closed".to_owned(),
             Err(error) => format!("the connection on this host has failed: {error}"),
         }

@@ -8,7 +8,7 @@ use heronfs_proto::control::{CallError, Request, Response};
 use heronfs_proto::{BootTime, PeerId};
 use heronfs_routing::ConnectionState;
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, SetOnce, oneshot};
 use tokio::time::Instant;
 
 use super::call_window::CallWindows;
@@ -25,6 +25,8 @@ pub(super) struct Link {
     pub created_at: Instant,
     pub frame_queued: Notify,
     pub close_requested: Notify,
+    /// It is set by the handshake, or to `false` if that fails.
+    pub has_storage_remote: SetOnce<bool>,
     state: Mutex<LinkState>,
 }
 
@@ -65,8 +67,15 @@ impl Link {
             inbound_call_count: 0,
             failure: None,
         });
-        let (frame_queued, close_requested) = Default::default();
-        Arc::new(Self { is_dialed, created_at: now, frame_queued, close_requested, state })
+        let (frame_queued, close_requested, has_storage_remote) = Default::default();
+        Arc::new(Self {
+            is_dialed,
+            created_at: now,
+            frame_queued,
+            close_requested,
+            has_storage_remote,
+            state,
+        })
     }
 
     pub fn lock_state(&self) -> MutexGuard<'_, LinkState> {
@@ -89,8 +98,22 @@ impl Link {
         Ok(())
     }
 
-    /// Sends `request` once its window has a free slot, and waits for the response.
+    /// Sends `request` and waits for the response. A storage peer never receives a request for an
+    /// index peer, which can have a file's name in it, and so cannot answer one.
     pub async fn call(&self, call_id: u64, request: Request) -> CallResult {
+        if !request.requires_index_peer() || !*self.has_storage_remote.wait().await {
+            return self.exchange_frames(call_id, request).await;
+        }
+        let build_error = || CallError::Unreachable("it is a storage peer".to_owned());
+        let request = request.adapt_to_storage_peer().ok_or_else(build_error)?;
+        match self.exchange_frames(call_id, request).await? {
+            response @ Response::Location(_) => Ok(response),
+            _ => Err(build_error()),
+        }
+    }
+
+    /// Sends `request` once its window has a free slot, and waits for the response.
+    async fn exchange_frames(&self, call_id: u64, request: Request) -> CallResult {
         let (sender, receiver) = oneshot::channel();
         let admitted_request = {
             let mut state = self.lock_state();
@@ -139,6 +162,8 @@ impl Link {
         for (_, sender) in state.outbound_calls.drain() {
             let _ = sender.send(Err(error.clone()));
         }
+        drop(state);
+        let _ = self.has_storage_remote.set(false);
     }
 }
 

@@ -114,7 +114,7 @@ fn capability_needs_a_valid_index_peer_as_its_signer() {
         holder.verify_capability(capability, user.identity(), blob_id, Access::Read)
     };
     assert!(matches!(verify(&Capability::default()), Err(CapabilityError::Missing)));
-    for signer in [&user, &Network::new(&cluster.admin).unwrap()] {
+    for signer in [&user, &cluster.create_storage_peer(1)] {
         assert!(matches!(verify(&issue(signer)), Err(CapabilityError::WrongIssuer(_))));
     }
     let foreign = issue(&Cluster::new().create_peer());

@@ -83,6 +83,10 @@ impl ClientService {
                     self.submit_request(identity, caller, query.group, query.into(), responder)
                         .await;
                 }
+                // Only a client of release 0.2.0 sends one to a storage peer. It then asks a voter.
+                Request::RelayQuery(_) if self.pool.network().identity().is_storage_peer() => {
+                    responder.reply(Response::Failed("a storage peer relays no query".to_owned()));
+                }
                 Request::RelayQuery(query) => {
                     tokio::spawn(self.clone().relay_query(identity, query, responder));
                 }
@@ -121,7 +125,7 @@ impl ClientService {
 
     /// The relaying peer may not know of a revocation yet, so the voter checks it again.
     fn check_delegation(&self, remote: &Identity, caller: &Identity) -> Result<(), String> {
-        if remote.role != Role::Peer {
+        if !remote.is_index_peer() {
             Err(format!("credential {:?} may not query for another credential", remote.name))
         } else if self.pool.network().is_revoked(&caller.name) {
             Err(format!("credential {:?} is revoked", caller.name))

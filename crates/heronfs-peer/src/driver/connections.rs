@@ -88,6 +88,7 @@ pub(super) async fn accept_connections(
     servers: Arc<BulkServers>,
     bulk_runtime: Handle,
 ) {
+    let is_index_peer = pools.peers.network().identity().is_index_peer();
     loop {
         let mut connection = listener.accept().await;
         match (connection.kind(), connection.remote_identity().role) {
@@ -99,7 +100,9 @@ pub(super) async fn accept_connections(
                 }
                 continue;
             }
-            (ConnectionKind::Consensus, Role::Peer) => {
+            (ConnectionKind::Consensus, _)
+                if connection.remote_identity().is_index_peer() && is_index_peer =>
+            {
                 if let Err(error) = pools.consensus.adopt_connection(connection) {
                     tracing::warn!(%error, "cannot serve a voter's connection");
                 }

@@ -143,7 +143,8 @@ impl ControlLoop {
     }
 
     fn close_distant_connections(&self) {
-        let neighbors = BTreeSet::from_iter(self.core.view().list_contacts().map(Target::from));
+        let contacts = self.core.view().list_contacts().chain(self.core.list_distant_index_peers());
+        let neighbors = BTreeSet::from_iter(contacts.map(Target::from));
         self.pool
             .close_idle_connections(DISTANT_IDLE_TIMEOUT, |target| neighbors.contains(&target));
     }

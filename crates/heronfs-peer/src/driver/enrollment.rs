@@ -17,6 +17,7 @@ use super::PeerError;
 use super::cluster_file::check_stored_cluster_id;
 use super::history_files::reset_history;
 use super::host::resolve_seeds;
+use super::startup::INDEX_FILE;
 use crate::PeerConfig;
 
 /// The delay between two attempts doubles through this range.
@@ -45,6 +46,8 @@ pub struct Enrollment {
     pub credential: Credential,
     /// Whether the directory had no certificate for this machine before.
     pub is_new: bool,
+    /// Whether the peer is or was a voter, and so may have roles to hand over.
+    pub has_index_database: bool,
 }
 
 /// Obtains a certificate for the key in the data directory, and stores it there. The directory and
@@ -76,26 +79,49 @@ fn adopt_directory_owner(directory: &Path) -> std::io::Result<()> {
 fn enroll_directory(config: &EnrollmentConfig) -> Result<Enrollment, PeerError> {
     let (directory, cluster_id) = (&config.data_directory, config.token.get_cluster_id());
     check_stored_cluster_id(directory, &cluster_id)?;
+    let has_identity = directory.join(IDENTITY_FILE_NAME).exists();
     let earlier = Credential::load_machine(directory).ok().flatten();
     let earlier = earlier.filter(|credential| credential.cluster_id() == cluster_id);
     create_private_directory(directory)?;
     prepare_identity(directory)?;
     let applicant = Applicant::with_token(directory, &config.token, config.profile.clone())?;
     let runtime = Builder::new_current_thread().enable_all().build().map_err(PeerError::Runtime)?;
-    let result = runtime.block_on(request_with_retries(&applicant, config));
+    let result = runtime.block_on(async {
+        if has_identity && earlier.is_none() {
+            refuse_seed(&applicant, config).await?;
+        }
+        request_with_retries(&applicant, config).await
+    });
     // A name server that does not answer must not delay the exit.
     runtime.shutdown_background();
+    let has_index_database = directory.join(INDEX_FILE).exists();
     match (result, earlier) {
         (Ok(credential), earlier) => {
             credential.store_machine_certificate(directory)?;
             let is_new = earlier.is_none_or(|earlier| earlier.name() != credential.name());
-            Ok(Enrollment { credential, is_new })
+            Ok(Enrollment { credential, is_new, has_index_database })
         }
         (Err(EnrollmentError::Unavailable(cause)), Some(credential)) => {
             tracing::warn!(cause, "cannot confirm the enrollment of this machine");
-            Ok(Enrollment { credential, is_new: false })
+            Ok(Enrollment { credential, is_new: false, has_index_database })
         }
         (Err(error), _) => Err(error.into()),
+    }
+}
+
+/// A command that is run on every machine of a cluster thus leaves it index peers.
+async fn refuse_seed(
+    applicant: &Applicant,
+    config: &EnrollmentConfig,
+) -> Result<(), EnrollmentError> {
+    let find_address =
+        async { applicant.find_own_address(&resolve_seed_names(&config.seeds).await).await };
+    match timeout(config.timeout, find_address).await {
+        Ok(Some(address)) => Err(EnrollmentError::Refused(format!(
+            "this peer is the seed {address}, and a seed must stay an index peer; remove it from \
+             `seeds` before you enroll it"
+        ))),
+        _ => Ok(()),
     }
 }
 

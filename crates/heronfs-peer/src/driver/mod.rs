@@ -16,6 +16,7 @@ mod connections;
 mod consensus_pool;
 mod control_loop;
 mod data_plane;
+mod demotion;
 mod dial_back;
 mod disk;
 mod disk_monitor;
@@ -258,6 +259,11 @@ async fn run_peer(
             config.scrub_period,
         ));
     }
+    let demotion = demotion::Demotion {
+        data_directory: config.data_directory.clone(),
+        core: plane.core.clone(),
+        routes: service.share_routes(),
+    };
     let (client_event_sender, client_events) = mpsc::channel(CLIENT_EVENT_QUEUE_LENGTH);
     let consensus =
         ConsensusPool::new(plane.network.clone(), contact.address, client_event_sender.clone());
@@ -271,6 +277,7 @@ async fn run_peer(
     };
     clients.spawn(accept_connections(listener, pools, servers, bulk.clone()));
     bulk.spawn(memory::run_memory_release());
+    bulk.spawn(demotion.run());
     bulk.spawn(plane.network.clone().follow_credential_file());
     bulk.spawn(enrollment::renew_certificates(plane.network.clone(), &config));
     let index_settings = index_thread::IndexSettings {
@@ -304,7 +311,8 @@ async fn exchange_revocations(revocations: RevocationExchange, core: CoreHandle)
     let list_neighbors = || async {
         let neighbors = core.access_core(|core| {
             let local = core.view().local().contact;
-            core.view().list_contacts().filter(|contact| *contact != local).collect()
+            let contacts = core.view().list_contacts().chain(core.list_distant_index_peers());
+            contacts.filter(|contact| *contact != local).collect()
         });
         neighbors.await.unwrap_or_default()
     };

@@ -14,6 +14,7 @@ use heronfs_ring::RingConfig;
 
 use super::PeerError;
 use super::cluster_file::check_cluster_id;
+use super::demotion::is_enrolled;
 use super::disk_set::DiskSet;
 use super::enrollment::{load_peer_credential, prepare_identity};
 use super::feature_level::load_feature_level;
@@ -108,11 +109,13 @@ impl Resources {
     ) -> Result<PeerCore, PeerError> {
         let state = self.state.update_state(|state| state.clone());
         let contact = Contact { peer_id: self.network.identity().key_id, address: host.address };
+        let is_storage_peer = self.network.identity().is_storage_peer();
         let defaults = PeerInfo::new(contact, Incarnation(rand::random()));
         let local = PeerInfo {
             zone: config.zone.clone(),
             host_id: heronfs_net::get_host_id().unwrap_or(defaults.host_id),
             retiring: state.is_retiring,
+            storage_only: is_storage_peer || is_enrolled(&config.data_directory),
             used_bytes: host.used_bytes,
             capacity_bytes: host.capacity_bytes,
             host_name: rustix::system::uname().nodename().to_string_lossy().into_owned(),
@@ -129,7 +132,8 @@ impl Resources {
             uptime: host.uptime,
             positions: load_positions(&config.data_directory)
                 .limit_to(get_position_limit(&self.network)),
-            has_index_database: FileStorage::new(self.index_path.clone()).exists(),
+            has_index_database: !is_storage_peer
+                && FileStorage::new(self.index_path.clone()).exists(),
             leave_timeout: config.leave_timeout,
         };
         let metadata = disks.list_disks()[0].store().load_segment_metadata()?;

@@ -1,6 +1,6 @@
 //! Tracks whether a recovery may count this peer as a voter with an empty disk.
 //!
-//! In a small cluster every group adds every peer, so a peer without a group's log has lost its
+//! In a small cluster every group adds every index peer, so a peer without a group's log has lost its
 //! disk and has not caught up. In a larger one, a healthy peer lacks most logs for good. It has
 //! caught up there once it has read from the root group.
 
@@ -40,15 +40,16 @@ impl PeerCore {
         if self.index.history.is_some_and(|stored| stored.history.has_seen_large_cluster) {
             return;
         }
-        let (address, neighbors) =
-            (self.view().local().contact.address, self.view().list_neighbors());
-        let has_joined = neighbors.clone().next().is_some();
+        let (view, address) = (self.view(), self.view().local().contact.address);
+        let has_joined = view.list_neighbors().next().is_some();
+        let is_searching = self.index.root_check.is_none() && !view.local().storage_only;
+        let index_peers = if is_searching { self.directory.list_members(view) } else { Vec::new() };
         // A wiped peer and its predecessor are both in the view for a moment.
-        let candidate_addresses: BTreeSet<_> = neighbors
+        let candidate_addresses: BTreeSet<_> = (index_peers.iter())
             .filter(|peer| can_become_voter(peer) && peer.contact.address != address)
             .map(|peer| peer.contact.address)
             .collect();
-        if self.index.root_check.is_none() && candidate_addresses.len() >= TARGET_VOTER_COUNT {
+        if candidate_addresses.len() >= TARGET_VOTER_COUNT {
             let deadline = Some(BootTime::ZERO);
             self.index.root_check = Some(RootCheck { deadline, delay: ROOT_CHECK_DELAY.start });
         }

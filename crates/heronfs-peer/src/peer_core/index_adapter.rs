@@ -1,16 +1,14 @@
 //! The exchange between the core and this peer's `IndexService`.
 
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use heronfs_index::{IndexInput, IndexOutput, IndexStatus};
 use heronfs_proto::admin::IndexCondition;
 use heronfs_proto::control::PeerMessage;
-use heronfs_proto::ring::PeerInfo;
-use heronfs_proto::{BootTime, Incarnation, PeerId, RingContact, RingKey};
+use heronfs_proto::{BootTime, PeerId, RingContact, RingKey};
 
 use super::history::RootCheck;
+use super::index_peers::CandidateSearch;
 use super::procedures::LookupUser;
 use super::{PeerCore, PeerOutput, RequestToken, StoredHistory};
 
@@ -28,16 +26,10 @@ pub(super) struct IndexState {
     /// This process is the first with its peer ID to join, and has no final address yet.
     pub may_record_address: bool,
     pub root_check: Option<RootCheck>,
-    /// The `FindPeers` requests for groups whose swarm this peer is not in, one for each group.
-    searches: BTreeMap<RingKey, PeerSearch>,
+    /// The `FindPeers` requests that need other peers, one for each group.
+    pub searches: BTreeMap<RingKey, CandidateSearch>,
     /// The keys of the peers whose addresses are being looked up.
     address_searches: BTreeSet<RingKey>,
-}
-
-#[derive(Debug, Default)]
-struct PeerSearch {
-    swarm: Option<Vec<RingContact>>,
-    voters: Option<Vec<RingContact>>,
 }
 
 impl PeerCore {
@@ -48,9 +40,16 @@ impl PeerCore {
         }
     }
 
+    /// An enrolled peer runs the service only to hand over the roles that it had.
+    pub(super) fn may_run_index(&self) -> bool {
+        self.index.is_started || !self.view().local().storage_only
+    }
+
     pub(super) fn send_to_index(&mut self, input: IndexInput) {
-        self.start_index();
-        self.outputs.push_back(PeerOutput::Index(input));
+        if self.may_run_index() {
+            self.start_index();
+            self.outputs.push_back(PeerOutput::Index(input));
+        }
     }
 
     /// Passes on `input` only if the service runs, because otherwise it has no effect.
@@ -93,6 +92,7 @@ impl PeerCore {
             IndexOutput::Hosting { group, status } => {
                 if let Some(hosted) = &status {
                     self.record_stored_log();
+                    self.directory.add_hints(now, self.ring.view(), &hosted.voters);
                     self.check_own_epoch(now, group, hosted);
                 }
                 self.update_hosted_group(now, group, status);
@@ -105,48 +105,8 @@ impl PeerCore {
         }
     }
 
-    pub(super) fn find_group_peers(&mut self, now: BootTime, group: RingKey) {
-        if let Some(swarm) = self.ring.view().get_swarm(group) {
-            let swarm = swarm.list_members().cloned().collect();
-            let voters = self.list_voters(now, group);
-            self.notify_index(IndexInput::Peers { group, swarm, voters });
-        } else if let Entry::Vacant(entry) = self.index.searches.entry(group) {
-            entry.insert(PeerSearch::default());
-            self.start_lookup(now, LookupUser::IndexSwarm, group);
-            self.start_lookup(now, LookupUser::IndexVoters, group);
-        }
-    }
-
     pub(super) fn finish_address_search(&mut self, key: RingKey, found: Vec<RingContact>) {
         self.index.address_searches.remove(&key);
         found.into_iter().for_each(|peer| self.notify_index(IndexInput::Address(peer.contact)));
-    }
-
-    pub(super) fn finish_peer_search(
-        &mut self,
-        user: LookupUser,
-        group: RingKey,
-        found: Vec<RingContact>,
-    ) {
-        let Some(mut search) = self.index.searches.remove(&group) else { return };
-        *if user == LookupUser::IndexSwarm { &mut search.swarm } else { &mut search.voters } =
-            Some(found);
-        let PeerSearch { swarm: Some(members), voters: Some(voters) } = search else {
-            self.index.searches.insert(group, search);
-            return;
-        };
-        let describe_peer = |RingContact { contact, extra_position_count }| match self
-            .view()
-            .get_peer(contact.peer_id)
-        {
-            Some(peer) => peer.clone(),
-            None => Arc::new(PeerInfo {
-                extra_position_count,
-                ..PeerInfo::new(contact, Incarnation(0))
-            }),
-        };
-        let swarm = members.into_iter().map(describe_peer).collect();
-        let voters = voters.iter().map(|voter| voter.contact).collect();
-        self.notify_index(IndexInput::Peers { group, swarm, voters });
     }
 }

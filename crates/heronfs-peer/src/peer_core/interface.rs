@@ -81,7 +81,8 @@ impl CheckedCopies {
 /// An event for [`super::PeerCore::handle_input`].
 #[derive(Debug)]
 pub enum PeerInput {
-    /// A one-way message from an authenticated peer. The transport accepts none from other roles.
+    /// A one-way message from an authenticated peer. The transport accepts none from other roles, and
+    /// from a storage peer only what `PeerMessage::is_permitted_by` allows.
     Message(PeerId, PeerMessage),
     /// A call from an authenticated caller. At most one [`PeerOutput::Reply`] follows.
     Request(RequestToken, Identity, Request),
@@ -139,6 +140,9 @@ pub enum PeerInput {
     SeedFailed(CallError),
     /// The seeds resolve to these addresses now.
     Seeds(Vec<SocketAddr>),
+    /// The data directory of a peer with a fleet credential has, or no longer has, a machine's
+    /// certificate. While it has one, the peer hands over its index roles and takes none.
+    SetEnrolled(bool),
     /// Starts a graceful leave, which ends with [`PeerOutput::Exit`].
     Leave,
 }

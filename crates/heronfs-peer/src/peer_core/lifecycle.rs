@@ -5,7 +5,7 @@ use std::time::Duration;
 use heronfs_index::IndexInput;
 use heronfs_proto::BootTime;
 use heronfs_proto::admin::RetireProgress;
-use heronfs_proto::consensus::Availability;
+use heronfs_proto::consensus::{Availability, can_become_voter};
 use heronfs_replica::{PeerClass, accepts_uploads};
 
 use super::{HostState, PeerCore, PeerOutput};
@@ -26,15 +26,12 @@ pub(super) enum Phase {
 }
 
 impl PeerCore {
-    /// A peer that clients cannot reach, or that cannot write, gives up its index roles too.
+    /// A peer that is enrolled, that clients cannot reach, or that cannot write, gives up its index roles too.
     pub(super) fn get_availability(&self) -> Availability {
         let local = self.view().local();
         if local.leaving {
             Availability::Leaving
-        } else if local.retiring
-            || !local.has_counted_copies()
-            || self.faults.is_data_directory_failed
-        {
+        } else if !can_become_voter(local) || self.faults.is_data_directory_failed {
             Availability::Retiring
         } else {
             Availability::Available

@@ -5,6 +5,7 @@ mod faults;
 mod history;
 mod index_adapter;
 mod index_checks;
+mod index_peers;
 mod interface;
 mod lifecycle;
 mod positions;
@@ -35,12 +36,14 @@ use self::lifecycle::Phase;
 use self::positions::Positions;
 use self::procedures::{Completion, LookupUser, Procedures};
 use self::voters::{HostedGroups, VoterRecords};
+use crate::index_directory::IndexDirectory;
 
 /// Joins the ring, replica control, routing and the index of one peer.
 ///
 /// Call [`Self::poll_output`] until it returns `None` after construction and after every input.
 pub struct PeerCore {
     ring: Ring,
+    directory: IndexDirectory,
     replica: ReplicaControl,
     procedures: Procedures,
     index: IndexState,
@@ -85,6 +88,7 @@ impl PeerCore {
         let positions = Positions::new(config.positions, config.replica.start_unix_seconds);
         config.replica.former_neighbor_ids =
             config.ring.recent_neighbors.iter().map(|contact| contact.peer_id).collect();
+        let directory = IndexDirectory::new(now, !config.ring.random_seed);
         let ring = Ring::new(now, config.ring);
         let local = ring.view().local().clone();
         let mut core = Self {
@@ -96,6 +100,7 @@ impl PeerCore {
                 metadata,
             ),
             ring,
+            directory,
             procedures: Procedures::new(local.contact),
             index: IndexState::default(),
             hosted_groups: HostedGroups::default(),
@@ -206,6 +211,7 @@ impl PeerCore {
             PeerInput::ConnectionFailure(contact, failure) => {
                 self.ring.handle_connection_failure(now, contact, failure);
                 if failure == ConnectionFailure::Refused {
+                    self.directory.handle_refusal(now, contact);
                     self.report_peer_down(contact.peer_id);
                 }
             }
@@ -266,6 +272,9 @@ impl PeerCore {
             PeerInput::HostState(host) => self.update_host_state(now, host),
             PeerInput::SeedFailed(error) => self.faults.seed_error = Some(error),
             PeerInput::Seeds(seeds) => self.ring.set_seeds(seeds),
+            PeerInput::SetEnrolled(is_enrolled) => {
+                self.ring.update_local(now, |local| local.storage_only = is_enrolled);
+            }
             PeerInput::Leave => self.begin_leave(now),
         }
         self.drain_components(now);
@@ -286,6 +295,7 @@ impl PeerCore {
         if is_due(self.replica.poll_timeout()) {
             self.replica.handle_timeout(now, self.ring.view());
         }
+        self.directory.handle_timeout(now, self.ring.view(), self.ring.seeds());
         self.procedures.handle_timeout(now);
         self.refresh_registrations(now);
         self.start_due_root_check(now);
@@ -308,6 +318,7 @@ impl PeerCore {
         let deadlines = [
             self.ring.poll_timeout(),
             self.replica.poll_timeout(),
+            Some(self.directory.poll_timeout()),
             self.procedures.poll_timeout(),
             self.hosted_groups.poll_timeout(),
             self.index.root_check.and_then(|check| check.deadline),
@@ -325,7 +336,9 @@ impl PeerCore {
             PeerMessage::Consensus(message) => {
                 self.send_to_index(IndexInput::Message { sender: sender_id, message });
             }
-            PeerMessage::Directory(_) => {}
+            PeerMessage::Directory(message) => {
+                self.directory.handle_message(now, self.ring.view(), sender_id, message);
+            }
             PeerMessage::VoterRegistration(registration) => {
                 self.voter_records.insert_record(now, sender_id, &registration);
                 self.check_registered_voter(now, registration.group, sender_id);
@@ -353,6 +366,8 @@ impl PeerCore {
         loop {
             if let Some(output) = self.ring.poll_output() {
                 self.handle_ring_output(now, output);
+            } else if let Some(output) = self.directory.poll_output() {
+                self.handle_directory_output(output);
             } else if let Some(output) = self.replica.poll_output() {
                 self.handle_replica_output(now, output);
             } else if let Some(completion) = self.procedures.poll_completion(&mut self.outputs) {
@@ -373,6 +388,7 @@ impl PeerCore {
             }
             RingOutput::DialBack(contact) => self.outputs.push_back(PeerOutput::DialBack(contact)),
             RingOutput::Event(event) => {
+                self.directory.handle_ring_event(now, self.ring.view(), &event);
                 self.handle_ring_event(now, &event);
                 self.observe_neighbors();
                 self.notify_replica(now, ReplicaInput::Ring(event));
@@ -384,7 +400,9 @@ impl PeerCore {
         match event {
             RingEvent::Up(peer) | RingEvent::Restarted(peer) => {
                 tracing::debug!(peer_id = %peer.peer_id(), address = %peer.contact.address, "neighbor is up");
-                self.register_at_neighbor(peer.contact);
+                if !peer.storage_only {
+                    self.register_at_index_peer(peer.contact);
+                }
             }
             RingEvent::Down(peer, reason) => {
                 tracing::debug!(peer_id = %peer.peer_id(), ?reason, "neighbor is down");
@@ -467,7 +485,13 @@ impl PeerCore {
             Completion::Peers(LookupUser::IndexAddress, key, contacts) => {
                 self.finish_address_search(key, contacts);
             }
-            Completion::Peers(user, key, contacts) => self.finish_peer_search(user, key, contacts),
+            Completion::Peers(LookupUser::IndexSwarm, key, members) => {
+                self.record_found_swarm(now, key, members.iter().map(|it| it.contact).collect());
+            }
+            Completion::Peers(LookupUser::IndexVoters, key, voters) => {
+                self.record_found_voters(key, voters.iter().map(|it| it.contact).collect());
+            }
+            Completion::IndexPeers(key, peers) => self.record_listed_peers(key, peers),
         }
     }
 }

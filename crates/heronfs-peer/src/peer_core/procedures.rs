@@ -1,15 +1,17 @@
 //! The lookups and index calls that a peer makes for itself, and the lookups that it relays.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
-use heronfs_proto::control::{Answer, CallError, Location, Response, Subject};
+use heronfs_proto::control::{Answer, CallError, Location, Request, Response, Subject};
 use heronfs_proto::index::{Consistency, IndexRequest, IndexResponse, Query};
+use heronfs_proto::ring::PeerInfo;
 use heronfs_proto::{BootTime, Contact, RingContact, RingKey, VolumeId};
 use heronfs_replica::IndexCheck;
 use heronfs_ring::View;
 use heronfs_routing::{
-    CallId, Group, IndexCall, Lookup, Output, Procedure, Relay, RelayMode, Router,
+    CallId, CallSet, Group, IndexCall, Lookup, Output, Procedure, Relay, RelayMode, Router,
 };
 
 use super::index_checks::build_request;
@@ -17,6 +19,8 @@ use super::{PeerOutput, RequestToken};
 
 /// A lookup or an index call fails after this long.
 const PROCEDURE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A leader continues with the candidates that it knows if a list takes longer than this.
+const LIST_TIMEOUT: Duration = Duration::from_millis(250);
 /// Beyond this many subjects, a lookup is answered without a relay.
 const MAX_RELAY_COUNT: usize = 512;
 /// Further queries about deletions are queued. Each input of the core visits every running task.
@@ -27,6 +31,8 @@ const MAX_DELETION_CHECK_COUNT: usize = 16;
 pub(super) enum Completion {
     /// The swarm or the voters of a key; empty if the lookup failed.
     Peers(LookupUser, RingKey, Vec<RingContact>),
+    /// The index peers around the key of a group; empty if the call failed.
+    IndexPeers(RingKey, Vec<Arc<PeerInfo>>),
     /// A holder's question, and the response if there was one.
     Index(IndexCheck, Option<IndexResponse>),
     /// The arguments of [`Procedures::check_deletion`], and the response if there was one.
@@ -60,7 +66,42 @@ enum Task {
     Index(IndexCheck, Box<IndexCall>),
     Deletion(VolumeId, Option<BootTime>, Box<IndexCall>),
     Root(Box<IndexCall>),
+    List(RingKey, Box<ListCall>),
     Relay((Subject, RelayMode), Box<Relay>),
+}
+
+/// One [`Request::ListIndexPeers`].
+#[derive(Debug)]
+struct ListCall {
+    calls: CallSet<Vec<Arc<PeerInfo>>>,
+    deadline: BootTime,
+}
+
+impl Procedure for ListCall {
+    type Outcome = Vec<Arc<PeerInfo>>;
+
+    fn handle_response(&mut self, _: BootTime, id: CallId, result: Result<Response, CallError>) {
+        self.calls.complete_call(id);
+        self.calls.finish(if let Ok(Response::IndexPeers(peers)) = result {
+            peers
+        } else {
+            Vec::new()
+        });
+    }
+
+    fn handle_timeout(&mut self, now: BootTime) {
+        if self.deadline <= now {
+            self.calls.finish(Vec::new());
+        }
+    }
+
+    fn poll_timeout(&self) -> Option<BootTime> {
+        (!self.calls.is_finished()).then_some(self.deadline)
+    }
+
+    fn poll_output(&mut self) -> Option<Output<Self::Outcome>> {
+        self.calls.poll_output()
+    }
 }
 
 /// The running procedures. Each user bounds its own number of them.
@@ -105,10 +146,25 @@ impl Procedures {
         let subject = match user {
             LookupUser::IndexVoters => Subject::Voters(key),
             LookupUser::IndexAddress => Subject::Peer(key),
-            _ => Subject::Swarm(key),
+            LookupUser::IndexSwarm | LookupUser::VoterRegistration => Subject::IndexSwarm(key),
+            LookupUser::Replica => Subject::Swarm(key),
         };
         let lookup = Lookup::without_relay(now, &self.router, subject, PROCEDURE_TIMEOUT);
         self.insert_task(Task::Lookup(user, key, lookup.into()));
+    }
+
+    pub(super) fn add_index_peers(&self, now: BootTime, contacts: &[Contact]) {
+        self.router.add_index_peers(now, contacts);
+    }
+
+    /// Asks `nearest`, the index peer that is nearest to `group`, for the index peers around it.
+    pub(super) fn request_index_peers(&mut self, now: BootTime, group: RingKey, nearest: Contact) {
+        let mut calls = CallSet::new(&self.router);
+        calls.start_call(now, nearest.into(), Request::ListIndexPeers);
+        self.insert_task(Task::List(
+            group,
+            ListCall { calls, deadline: now + LIST_TIMEOUT }.into(),
+        ));
     }
 
     /// Sends `check` to the index of its volume.
@@ -212,6 +268,7 @@ impl Procedures {
             Some(Task::Index(_, call) | Task::Deletion(.., call) | Task::Root(call)) => {
                 call.handle_response(now, call_id, result)
             }
+            Some(Task::List(_, call)) => call.handle_response(now, call_id, result),
             Some(Task::Relay(_, relay)) => relay.handle_response(now, call_id, result),
             None => return,
         }
@@ -226,6 +283,7 @@ impl Procedures {
                     Task::Index(_, call) | Task::Deletion(.., call) | Task::Root(call) => {
                         call.handle_timeout(now)
                     }
+                    Task::List(_, call) => call.handle_timeout(now),
                     Task::Relay(_, relay) => relay.handle_timeout(now),
                 }
                 self.ready_ids.push(*task_id);
@@ -270,6 +328,10 @@ impl Procedures {
                     .map(|result| Completion::Root {
                         is_available: result.is_ok_and(|it| it.result.is_ok()),
                     }),
+                Some(Task::List(group, call)) => {
+                    drain_outputs(&mut **call, task_id, task_ids, outputs)
+                        .map(|peers| Completion::IndexPeers(*group, peers))
+                }
                 Some(Task::Relay(key, relay)) => {
                     if let Some(location) = drain_outputs(&mut **relay, task_id, task_ids, outputs)
                     {
@@ -298,6 +360,7 @@ impl Task {
             Self::Index(_, call) | Self::Deletion(.., call) | Self::Root(call) => {
                 call.poll_timeout()
             }
+            Self::List(_, call) => call.poll_timeout(),
             Self::Relay(_, relay) => relay.poll_timeout(),
         }
     }

@@ -2,7 +2,7 @@
 
 use heronfs_index::IndexInput;
 use heronfs_proto::admin::{IndexCondition, RetireProgress, ScrubProgress};
-use heronfs_proto::consensus::GroupRequest;
+use heronfs_proto::consensus::{GroupRequest, GroupResponse};
 use heronfs_proto::control::{Answer, Location, Request, Response, Subject};
 use heronfs_proto::index::IndexError;
 use heronfs_proto::{BootTime, Identity, RingKey, Role, VolumeId};
@@ -53,18 +53,17 @@ impl PeerCore {
                     identity.name, identity.role
                 ))
             }
-            Request::Locate(subject) => Response::Location(self.locate_subject(now, subject)),
-            Request::Resolve(subject) | Request::Forward(subject) => {
-                let mode = match request {
-                    Request::Resolve(_) => RelayMode::Branching,
-                    _ => RelayMode::SinglePath,
-                };
+            Request::Locate(subject) | Request::Resolve(subject) | Request::Forward(subject) => {
                 let location = self.locate_subject(now, subject);
-                if location.answer.is_none() && self.procedures.has_capacity_for_relay() {
+                if let Some(mode) = self.select_relay_mode(&identity, &request, subject)
+                    && location.answer.is_none()
+                    && self.procedures.has_capacity_for_relay()
+                {
                     return self.procedures.relay_lookup(now, token, subject, mode, location);
                 }
                 Response::Location(location)
             }
+            Request::ListIndexPeers => Response::IndexPeers(self.directory.list_peers(self.view())),
             Request::Index { .. } if !self.index.is_started => {
                 Response::Index(IndexError::NotVoter.into())
             }
@@ -72,12 +71,12 @@ impl PeerCore {
                 let token = token.0;
                 return self.send_to_index(IndexInput::Request { token, identity, group, request });
             }
+            Request::Group(_) if !self.may_run_index() => Response::Group(GroupResponse::NotMember),
             Request::Group(request) => {
                 let token = token.0;
                 return self.send_to_index(IndexInput::GroupRequest { token, identity, request });
             }
             Request::ListRevocations { .. }
-            | Request::ListIndexPeers
             | Request::AddRevocations(_)
             | Request::IndexAtLevel(..)
             | Request::GetFeatureLevels
@@ -136,10 +135,32 @@ impl PeerCore {
         self.outputs.push_back(PeerOutput::Reply(token, response));
     }
 
+    /// A storage peer relays a lookup among the index peers only for a client or for itself, so that
+    /// stale lists make no loop. A client of release 0.2.0 cannot tell the peers apart, and so has
+    /// each step of its search for voters relayed.
+    fn select_relay_mode(
+        &self,
+        caller: &Identity,
+        request: &Request,
+        subject: Subject,
+    ) -> Option<RelayMode> {
+        let local = self.view().local();
+        match request {
+            Request::Locate(Subject::IndexSwarm(_)) => None,
+            _ if local.storage_only && subject.is_routed_by_index_peers() => {
+                let is_first_hop = caller.role != Role::Peer || caller.key_id == local.peer_id();
+                is_first_hop.then_some(RelayMode::ToIndexPeers)
+            }
+            Request::Resolve(_) => Some(RelayMode::Branching),
+            Request::Forward(_) => Some(RelayMode::SinglePath),
+            _ => None,
+        }
+    }
+
     fn locate_subject(&self, now: BootTime, subject: Subject) -> Location {
         let (view, key) = (self.view(), subject.ring_key());
         let answer = match subject {
-            Subject::Swarm(_) | Subject::IndexSwarm(_) => view.get_swarm(key).map(|swarm| {
+            Subject::Swarm(_) => view.get_swarm(key).map(|swarm| {
                 Answer::Peers(swarm.list_members().map(|peer| peer.contact).collect())
             }),
             Subject::Holders(segment_id) => {
@@ -148,9 +169,9 @@ impl PeerCore {
             Subject::Placement(segment_id) => {
                 self.replica.list_placement(view, segment_id).map(Answer::Peers)
             }
-            Subject::Voters(_) => (view.get_swarm(key).is_some()
-                || self.hosted_groups.contains(key))
-            .then(|| Answer::Peers(self.list_voters(now, key))),
+            Subject::Voters(_) | Subject::IndexSwarm(_) => {
+                return self.locate_index_subject(now, subject);
+            }
             Subject::Peer(_) => {
                 let peers = Vec::from_iter(self.ring.find_peer_at(key));
                 (view.get_swarm(key).is_some() || !peers.is_empty()).then_some(Answer::Peers(peers))

@@ -1,4 +1,4 @@
-//! Voter registration, by which a lookup finds an index group whose voters have left its swarm.
+//! Voter registration at a group's index swarm, by which a lookup finds the group wherever its voters are.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -11,7 +11,7 @@ use heronfs_proto::{BootTime, Contact, PeerId, RingKey};
 use super::procedures::LookupUser;
 use super::{PeerCore, PeerOutput};
 
-/// A voter in its group's swarm refreshes rarely: the ring reports its failure and new members.
+/// A voter in its group's swarm refreshes rarely: its failure and new members are reported.
 const MEMBER_REFRESH_INTERVAL: Duration = Duration::from_secs(20);
 const GUEST_REFRESH_INTERVAL: Duration = Duration::from_secs(3);
 /// A record of a neighbor, and of any other peer, is ignored after this long.
@@ -95,7 +95,7 @@ impl PeerCore {
         let mut records: Vec<_> = records
             .map(|(_, record)| record)
             .filter(|record| {
-                let is_neighbor = view.get_peer(record.contact.peer_id).is_some();
+                let is_neighbor = self.directory.get_peer(view, record.contact.peer_id).is_some();
                 let lifetime =
                     if is_neighbor { NEIGHBOR_RECORD_LIFETIME } else { GUEST_RECORD_LIFETIME };
                 now - record.received_at < lifetime
@@ -114,9 +114,10 @@ impl PeerCore {
             }
         }
         for voter in &mut voters {
-            *voter = view.get_peer(voter.peer_id).map_or(*voter, |peer| peer.contact);
+            *voter =
+                self.directory.get_peer(view, voter.peer_id).map_or(*voter, |peer| peer.contact);
         }
-        voters.sort_by_key(|voter| view.is_suspected(voter.peer_id));
+        voters.sort_by_key(|voter| self.directory.is_suspected(view, voter.peer_id));
         voters
     }
 
@@ -170,23 +171,22 @@ impl PeerCore {
     pub(super) fn refresh_registrations(&mut self, now: BootTime) {
         while let Some(&(_, group)) = self.hosted_groups.deadlines.first().filter(|it| it.0 <= now)
         {
-            let members: Option<Vec<_>> = (self.ring.view().get_swarm(group))
-                .map(|swarm| swarm.list_members().map(|peer| peer.contact).collect());
+            let members = self.get_index_swarm(group);
             let interval =
                 if members.is_some() { MEMBER_REFRESH_INTERVAL } else { GUEST_REFRESH_INTERVAL };
             self.hosted_groups.set_refresh_time(group, now + interval);
             match members {
                 Some(members) => self.send_registration(group, members),
-                None => self.start_lookup(now, LookupUser::VoterRegistration, group),
+                None => self.start_index_lookup(now, LookupUser::VoterRegistration, group),
             }
         }
     }
 
-    /// Registers at a new or restarted neighbor that is, or may soon be, in a group's swarm.
-    pub(super) fn register_at_neighbor(&mut self, neighbor: Contact) {
+    /// Registers at a new or restarted index peer that is, or may soon be, in a group's swarm.
+    pub(super) fn register_at_index_peer(&mut self, contact: Contact) {
         for group in self.hosted_groups.groups.keys().copied().collect::<Vec<_>>() {
-            if self.view().get_swarm(group).is_none_or(|swarm| swarm.contains(neighbor.peer_id)) {
-                self.send_registration(group, vec![neighbor]);
+            if self.get_index_swarm(group).is_none_or(|swarm| swarm.contains(&contact)) {
+                self.send_registration(group, vec![contact]);
             }
         }
     }

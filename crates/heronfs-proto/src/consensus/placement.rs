@@ -8,6 +8,8 @@ use crate::admin::PeerSummary;
 use crate::ring::PeerInfo;
 use crate::{AvailabilityTier, Contact, Incarnation, PeerId, RingKey};
 
+/// The voters of a group are among this many index peers on each side of its key.
+pub const CANDIDATE_COUNT_PER_SIDE: usize = 20;
 /// A voter is preferably not among this many candidates at each end of the list, which a few joins
 /// would displace. The [`MIN_INNER_COUNT_PER_SIDE`] nearest on each side are never at the end.
 const END_COUNT_PER_SIDE: usize = 2;
@@ -108,7 +110,32 @@ impl VoterRank {
     }
 }
 
-/// Returns the best `max_count` voters for the new group `key` among the members of its swarm, in order.
+/// Returns the `count_per_side` distinct peers that are nearest to `key` on each side, alternating
+/// between the sides from the nearest outward. Of two with one ID, the earlier counts.
+pub fn select_around(
+    key: RingKey,
+    peers: impl IntoIterator<Item = Arc<PeerInfo>>,
+    count_per_side: usize,
+) -> Vec<Arc<PeerInfo>> {
+    let mut peers = Vec::from_iter(peers);
+    peers
+        .sort_by_key(|peer| (key.clockwise_distance_to(peer.peer_id().ring_key()), peer.peer_id()));
+    peers.dedup_by_key(|peer| peer.peer_id());
+    let get_index = |position: usize| match position % 2 {
+        0 => position / 2,
+        _ => peers.len() - 1 - position / 2,
+    };
+    (0..peers.len().min(2 * count_per_side)).map(|it| peers[get_index(it)].clone()).collect()
+}
+
+/// Returns the candidates for the group `key` among `index_peers`. A leader of release 0.2.0 would
+/// replace a voter outside the swarm, so beside that release there are half as many.
+pub fn select_candidates(key: RingKey, index_peers: Vec<Arc<PeerInfo>>) -> Vec<Arc<PeerInfo>> {
+    let has_earlier_release = index_peers.iter().any(|peer| peer.availability_tier.is_none());
+    select_around(key, index_peers, CANDIDATE_COUNT_PER_SIDE >> u8::from(has_earlier_release))
+}
+
+/// Returns the best `max_count` voters for the new group `key` among its candidates, in order.
 pub fn rank_founders(
     key: RingKey,
     members: impl IntoIterator<Item = PeerSummary>,

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use anyhow::Context as _;
 use clap::Args;
 use heronfs_local::{ClusterOptions, LocalCluster, MAX_PEER_COUNT, VOLUME};
+use heronfs_proto::consensus::TARGET_VOTER_COUNT;
 use heronfs_proto::enrollment::MachineTerms;
 use heronfs_proto::{ChunkSize, MIN_COPIES};
 use serde_json::json;
@@ -29,7 +30,7 @@ pub struct Arguments {
     /// Chunk size of a new cluster
     #[arg(long, value_name = "SIZE", default_value = "4MiB", value_parser = parse_chunk_size)]
     chunk_size: ChunkSize,
-    /// Enroll the peers that are not seeds, so that each has its own certificate
+    /// Keep peer.pem on 5 to 9 index peers, and enroll the others as storage peers
     #[arg(long)]
     enroll: bool,
 }
@@ -52,6 +53,7 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
     options.parameters.chunk_size = arguments.chunk_size;
     options.certificate_lifetime =
         arguments.enroll.then(|| MachineTerms::default().certificate_lifetime);
+    options.index_peer_count = TARGET_VOTER_COUNT.min(options.peer_count / 2);
     let cluster = tokio::select! {
         result = tokio::task::spawn_blocking(|| LocalCluster::start(options)) => result??,
         // The peers' process group ends with this process.

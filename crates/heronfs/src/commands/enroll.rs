@@ -37,7 +37,8 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
     let config = build_config(arguments, context)?;
-    let Enrollment { credential, is_new } = enroll_machine(&config).map_err(convert_error)?;
+    let Enrollment { credential, is_new, has_index_database } =
+        enroll_machine(&config).map_err(convert_error)?;
     let (name, peer_id) = (credential.name(), credential.identity().key_id);
     if credential.machine_claims().is_some_and(|it| it.profile.name != config.profile.name) {
         print_message(format_args!(
@@ -46,6 +47,11 @@ pub fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
         ));
     }
     let text = match is_new {
+        true if has_index_database => format!(
+            "Enrolled peer {peer_id} as {name}. The peer hands over its index roles while it runs \
+             with peer.pem. Once `heronfs peers` shows the role `storage`, remove that file and \
+             restart the peer."
+        ),
         true => format!("Enrolled peer {peer_id} as {name}. Start or restart the peer."),
         false => format!("Peer {peer_id} is already enrolled as {name}."),
     };
@@ -54,6 +60,7 @@ pub fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
         "peer_id": peer_id.to_string(),
         "expires": credential.format_expiry_date(),
         "is_new": is_new,
+        "has_index_database": has_index_database,
     });
     Ok(context.print_record(&record, text)?)
 }

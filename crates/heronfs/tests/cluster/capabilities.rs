@@ -13,7 +13,7 @@ use heronfs_proto::hash_tree::hash_block;
 use heronfs_proto::index::{IndexRequest, Mutation, Opened, Query, Reply, UploadRequest};
 use heronfs_proto::path::{Name, RemotePath};
 use heronfs_proto::read::{LoadRequest, MissingCause, ReaderMessage, SourceMessage};
-use heronfs_proto::{Access, BLOCK_BYTES, BlobId, BootTime, Capability, ChunkId, RingKey};
+use heronfs_proto::{Access, BLOCK_BYTES, BlobId, BootTime, Capability, ChunkId, Contact, RingKey};
 use heronfs_transfer::{Chain, OutgoingChunk, UploadError, Uploader};
 
 use crate::access_control::{
@@ -63,9 +63,9 @@ impl Drop for SharingReader {
 }
 
 /// Speaks the block protocol directly, as a modified client would.
-struct BlockClient {
-    runtime: tokio::runtime::Runtime,
-    blob_id: BlobId,
+pub struct BlockClient {
+    pub runtime: tokio::runtime::Runtime,
+    pub blob_id: BlobId,
 }
 
 impl BlockClient {
@@ -97,9 +97,20 @@ impl BlockClient {
         index: u32,
         capability: &Capability,
     ) -> Result<(), UploadError> {
+        let look_up = async { create_client(cluster, "analyst").look_up_swarm(RingKey(0)).await };
+        let holders = self.runtime.block_on(look_up).unwrap();
+        self.upload_to(&load_credential(cluster, "analyst"), holders, blob_id, index, capability)
+    }
+
+    pub fn upload_to(
+        &self,
+        credential: &Credential,
+        holders: Vec<Contact>,
+        blob_id: BlobId,
+        index: u32,
+        capability: &Capability,
+    ) -> Result<(), UploadError> {
         self.runtime.block_on(async {
-            let client = create_client(cluster, "analyst");
-            let holders = client.look_up_swarm(RingKey(0)).await.unwrap();
             let block_index = u64::from(index) * (CHUNK_BYTES / BLOCK_BYTES) as u64;
             let chunk = OutgoingChunk {
                 chunk_id: ChunkId { blob_id, index },
@@ -107,12 +118,16 @@ impl BlockClient {
                 block_hashes: vec![hash_block(block_index, b"appended")],
                 capability: capability.clone(),
             };
-            let uploader = Uploader::new(client.network().clone());
+            let uploader = Uploader::new(Network::new(credential).unwrap());
             uploader.upload_chunk(&Chain::new(holders, 3), chunk).await.map(drop)
         })
     }
 
-    fn connect(&self, credential: &Credential, source: SocketAddr) -> Result<Connection, String> {
+    pub fn connect(
+        &self,
+        credential: &Credential,
+        source: SocketAddr,
+    ) -> Result<Connection, String> {
         let network = Network::new(credential).unwrap();
         let connecting = async {
             match network.connect(source.into(), ConnectionKind::Read).await {
@@ -124,7 +139,7 @@ impl BlockClient {
     }
 
     /// Requests the first block. The error is the cause of the refusal.
-    fn read_block(
+    pub fn read_block(
         &self,
         connection: &mut Connection,
         capability: &Capability,

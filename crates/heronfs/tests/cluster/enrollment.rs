@@ -340,14 +340,12 @@ fn machine_whose_record_is_lost_shares_no_serial_and_can_be_revoked() {
 }
 
 #[test]
-fn cluster_whose_voters_have_expired_certificates_starts_by_itself() {
+fn cluster_whose_storage_peers_have_expired_certificates_starts_by_itself() {
     let cluster = start_enrolled_cluster(9, SHORT_LIFETIME);
     cluster.put("/data/file", b"content");
-    // Four of the seeds are enrolled too, so the one issuer is no quorum.
-    cluster.enroll_peers(&[1, 2, 3, 4], SHORT_LIFETIME).unwrap();
     let all_peers = Vec::from_iter(0..9);
     cluster.kill_peers(&all_peers);
-    let expiry = cluster.peers()[1..].iter().map(|peer| load_machine(peer).expires_at()).max();
+    let expiry = cluster.peers()[5..].iter().map(|peer| load_machine(peer).expires_at()).max();
     wait_until(|| match expiry.unwrap().elapsed() {
         Ok(elapsed) if elapsed > Duration::from_secs(1) => Ok(()),
         _ => Err("a certificate is valid".to_owned()),
@@ -355,7 +353,7 @@ fn cluster_whose_voters_have_expired_certificates_starts_by_itself() {
     cluster.restart_peers(&all_peers).unwrap();
     assert_eq!(run_line(&cluster, "cat /data/file --timeout=100s").expect_success(), b"content");
     cluster.put("/data/file", b"new");
-    assert_eq!(wait_for_peers(&cluster, 9)["peers_by_issuer"], json!({"peer": 8}));
+    assert_eq!(wait_for_peers(&cluster, 9)["peers_by_issuer"], json!({"peer": 4}));
 }
 
 #[test]
@@ -370,32 +368,6 @@ fn machines_move_to_a_new_fleet_credential_without_a_restart() {
     run_line(&cluster, "credential revoke peer --force").expect_success();
     wait_for_issuers(&cluster, 7, json!({"fleet-2": 2}));
     cluster.assert_content("/data/file", b"content");
-}
-
-#[test]
-fn fleet_credential_that_certified_most_root_voters_is_not_revoked_even_by_force() {
-    let cluster = TestCluster::start(3);
-    cluster.enroll_peers(&[1, 2], LONG_LIFETIME).unwrap();
-    let restart_peers = |indexes: &[usize]| {
-        cluster.kill_peers(indexes);
-        cluster.restart_peers(indexes).unwrap();
-        cluster.put("/data/file", b"content");
-        wait_for_peers(&cluster, 3)
-    };
-    restart_peers(&[1, 2]);
-    install_new_fleet_credential(&cluster);
-    wait_until(|| match run_line(&cluster, "volume voters / --json").expect_json_lines().len() {
-        3 => Ok(()),
-        count => Err(format!("{count} voters")),
-    });
-    restart_peers(&[0]);
-    let machine_address = cluster.peers()[1].address().to_string();
-    run_line(&cluster, "credential revoke peer --force").expect_failure(USAGE, &machine_address);
-    assert!(run_line(&cluster, "credential revoked").expect_success().is_empty());
-    restart_peers(&[1, 2]);
-    wait_for_issuers(&cluster, 3, json!({"fleet-2": 2}));
-    run_line(&cluster, "credential revoke peer").expect_success();
-    cluster.put("/data/file", b"new");
 }
 
 fn build_run_options(directory: &TempDir) -> RunOptions {
@@ -418,7 +390,7 @@ fn no_operation_fails_while_peers_enroll_renew_and_are_revoked() {
             let records = run_line(cluster, "peers --json").expect_json_lines();
             Vec::from_iter(records.into_iter().map(|mut record| record["peer_id"].take()))
         };
-        let (peer_ids, indexes) = (list_ids(), cluster.list_unenrolled_peers());
+        let (peer_ids, indexes) = (list_ids(), cluster.list_unenrolled_peers(0));
         cluster.enroll_peers(&indexes, SHORT_LIFETIME).unwrap();
         for peer in indexes.iter().map(|index| &cluster.peers()[*index]) {
             peer.terminate();

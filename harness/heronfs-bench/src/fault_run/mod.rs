@@ -54,8 +54,10 @@ pub struct RunOptions {
     pub has_partitions: bool,
     /// Whether the clients read through the cache of a peer, which the faults then favor.
     pub has_cache: bool,
-    /// If it is set, the peers that are not seeds are enrolled, with certificates of this lifetime.
+    /// If it is set, all but the index peers are enrolled, with certificates of this lifetime.
     pub certificate_lifetime: Option<Duration>,
+    /// With `certificate_lifetime`: the index peers are the 5 seeds, and further ones up to this number.
+    pub index_peer_count: usize,
     /// No fault starts after this time.
     pub duration: Duration,
     /// The longest time for which a fault lasts.
@@ -78,6 +80,7 @@ impl RunOptions {
             has_partitions: false,
             has_cache: false,
             certificate_lifetime: None,
+            index_peer_count: 0,
             duration: Duration::from_secs(60),
             max_fault_duration: Duration::from_secs(45),
             stable_duration: Duration::from_secs(20),
@@ -190,6 +193,7 @@ fn start_cluster(options: &RunOptions) -> Result<LocalCluster> {
     cluster_options.first_group_id = options.has_partitions.then_some(FIRST_GROUP_ID);
     cluster_options.peer_arguments.extend(options.has_cache.then(|| CACHE_ARGUMENT.to_owned()));
     cluster_options.certificate_lifetime = options.certificate_lifetime;
+    cluster_options.index_peer_count = options.index_peer_count;
     let cluster = LocalCluster::start(cluster_options)?;
     let output =
         cluster.build_client_command().args(["volume", "retention", VOLUME, RETENTION]).output()?;

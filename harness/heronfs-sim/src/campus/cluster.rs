@@ -18,7 +18,7 @@ use super::options::{CampusOptions, PolicyName, Schedule};
 use super::probes::{VOLUME_NAMES, create_volumes};
 use super::readers::MeasuredJobs;
 use crate::data_plane::Profile;
-use crate::{HostId, OperationHandle, PeerSettings, Simulation, SimulationConfig};
+use crate::{HostId, OperationHandle, PeerRole, PeerSettings, Simulation, SimulationConfig};
 
 pub const STEP: Duration = Duration::from_secs(1);
 /// A measured job starts its next read at a multiple of this.
@@ -65,6 +65,7 @@ impl Campus {
         get_rating: impl Fn(HostId) -> UptimeRating,
     ) -> Self {
         config.parameters.target_copies = options.copies;
+        config.index_peer_count = options.index_peers.map_or(usize::MAX, |count| count as usize);
         config.hardware = Profile {
             zone_link_count: Some(BUILDING_LINK_COUNT),
             has_local_peers: true,
@@ -296,6 +297,7 @@ pub fn build_settings(
     };
     let zone = options.get_building(HostId(index)).map(|building| format!("building-{building}"));
     PeerSettings {
+        role: PeerRole::Index,
         max_position_count: heronfs_proto::MAX_POSITION_COUNT,
         zone: zone.unwrap_or_default(),
         capacity_bytes: capacity_bytes as u64,

@@ -11,6 +11,8 @@ use crate::{HostId, SimulationConfig};
 
 const SETTLE_DURATION: Duration = Duration::from_secs(60);
 const MEASUREMENT_DURATION: Duration = Duration::from_secs(120);
+/// At 0.4 ms each they take 2% of a core, and their connections number about 250.
+const MAX_HANDSHAKES_PER_SECOND: f64 = 50.0;
 const MAX_GOSSIP_BYTES_PER_SECOND: f64 = 10_000.0;
 
 pub fn run_idle(options: &CampusOptions, seed: u64) -> Report {
@@ -19,6 +21,7 @@ pub fn run_idle(options: &CampusOptions, seed: u64) -> Report {
     campus.start_jobs(options, &[]);
     campus.advance_to(campus.simulation.now() + SETTLE_DURATION);
     let before = campus.simulation.counters();
+    campus.simulation.take_index_peer_load();
     campus.advance_to(campus.simulation.now() + MEASUREMENT_DURATION);
     let after = campus.simulation.counters();
 
@@ -45,6 +48,17 @@ pub fn run_idle(options: &CampusOptions, seed: u64) -> Report {
         get_rate(after.message_bytes - before.message_bytes),
         MAX_GOSSIP_BYTES_PER_SECOND,
     );
+    if let Some(index_peer_count) = options.index_peers {
+        let load = campus.simulation.take_index_peer_load();
+        let get_rate = |total: u64| total as f64 / MEASUREMENT_DURATION.as_secs_f64();
+        let packet_rate = get_rate(load.packet_count) / f64::from(index_peer_count);
+        report.add_figure("packets_per_index_peer_per_s", packet_rate);
+        report.check_figure(
+            "max_handshakes_per_index_peer_per_s",
+            get_rate(load.handshake_counts.into_values().max().unwrap_or(0)),
+            MAX_HANDSHAKES_PER_SECOND,
+        );
+    }
     report.check_figure("pulls_and_drops", campus.count_changes() as f64, 0.0);
     report
 }

@@ -60,6 +60,7 @@ fn select_departures(
     random: &mut ChaCha8Rng,
 ) -> Vec<HostId> {
     let mut host_ids: Vec<_> = (0..options.peers as usize).map(HostId).collect();
+    host_ids.retain(|&host_id| !options.is_managed(host_id));
     host_ids.shuffle(random);
     match night.departures {
         Departures::Random | Departures::Notice => {

@@ -39,6 +39,9 @@ pub struct CampusOptions {
     /// The number of peers, each on a 1 Gbit/s link.
     #[arg(long, default_value_t = 4000, value_parser = clap::value_parser!(u32).range(20..))]
     pub peers: u32,
+    /// Only this many peers, from the first, are index peers. They stay on at night and on weekends.
+    #[arg(long, value_parser = clap::value_parser!(u32).range(3..))]
+    pub index_peers: Option<u32>,
     /// The number of files, of 1 to 4 GB each.
     #[arg(long, default_value_t = 24_000, value_parser = clap::value_parser!(u32).range(1..))]
     pub files: u32,
@@ -74,6 +77,11 @@ impl CampusOptions {
     /// Returns the options of a campus with habits.
     pub fn with_default_buildings(&self) -> Self {
         Self { buildings: self.buildings.or(Some(DEFAULT_BUILDING_COUNT)), ..self.clone() }
+    }
+
+    /// Returns whether the peer is one of a few index peers, which are managed machines.
+    pub fn is_managed(&self, host_id: HostId) -> bool {
+        self.index_peers.is_some_and(|count| host_id.0 < count as usize)
     }
 
     /// Returns the building of a peer, or `None` in a flat network.

@@ -161,7 +161,7 @@ fn draw_habits(
 ) -> Vec<Habit> {
     let draw_habit = |index| {
         let class = match outage.kind {
-            _ if index < seed_peer_count => PeerClass::Seed,
+            _ if index < seed_peer_count || options.is_managed(HostId(index)) => PeerClass::Seed,
             Outage::RandomNight => PeerClass::Random,
             _ => PeerClass::draw(outage.habits.always_on_share, random),
         };

@@ -5,6 +5,7 @@ use std::time::Duration;
 use heronfs_proto::VolumeId;
 use heronfs_proto::consensus::{
     GenesisRecord, GroupRequest, GroupResponse, MIN_VOTER_COUNT, TARGET_VOTER_COUNT, rank_founders,
+    select_candidates,
 };
 use heronfs_proto::control::{Answer, Request, Response, Subject};
 use heronfs_proto::index::{Mutation, Outcome};
@@ -59,10 +60,18 @@ impl ClientIo {
         let volume_id =
             VolumeId::new(name.as_ref().map_or("", Name::as_str), self.create_random().random());
         let key = volume_id.ring_key();
-        let Ok(Answer::Peers(members)) = self.look_up(Subject::Swarm(key), MIN_VOTER_COUNT).await
+        let Ok(Answer::Peers(swarm)) =
+            self.look_up(Subject::IndexSwarm(key), MIN_VOTER_COUNT).await
         else {
-            panic!("the swarm of {key:?} was not found");
+            panic!("the index swarm of {key:?} was not found");
         };
+        let nearest = swarm.iter().min_by_key(|it| key.distance_to(it.peer_id.ring_key()));
+        let lists =
+            self.call_peers(&Vec::from_iter(nearest.copied()), Request::ListIndexPeers).await;
+        let Some((_, Response::IndexPeers(peers))) = lists.into_iter().next() else {
+            panic!("{nearest:?} lists no index peers");
+        };
+        let members = Vec::from_iter(select_candidates(key, peers).iter().map(|it| it.contact));
         let get_summary = |(contact, response)| match response {
             Response::Status(status) => status.summary,
             _ => panic!("{contact:?} answers a status request with {response:?}"),

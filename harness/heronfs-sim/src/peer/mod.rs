@@ -17,7 +17,7 @@ use rand::RngExt;
 
 use crate::calls::{CallReply, CallRequest, CallToken, Caller};
 use crate::event::LocalEvent;
-use crate::{HostId, PeerSettings, Simulation, host};
+use crate::{HostId, PeerRole, PeerSettings, Simulation, host};
 use index::IndexThread;
 use pull::Pull;
 use retirement::POLL_TOKEN;
@@ -40,7 +40,10 @@ pub(crate) struct PeerProcess {
 
 impl Simulation {
     /// Adds a host with a new identity and an empty disk. Its peer does not run yet.
-    pub fn add_peer(&mut self, settings: PeerSettings) -> HostId {
+    pub fn add_peer(&mut self, mut settings: PeerSettings) -> HostId {
+        if self.peer_hosts.len() >= self.config.index_peer_count {
+            settings.role = PeerRole::Storage;
+        }
         let host_id = self.add_host(settings);
         self.peer_hosts.push(host_id);
         if self.seeds.len() < self.config.seed_peer_count {
@@ -72,6 +75,7 @@ impl Simulation {
             zone: host.settings.zone.clone(),
             host_id: host_id.0 as u64,
             retiring: content.is_retiring,
+            storage_only: host.settings.role != PeerRole::Index,
             used_bytes,
             capacity_bytes,
             link_busy: is_link_busy,

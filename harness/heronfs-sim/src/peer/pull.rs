@@ -79,7 +79,11 @@ impl Simulation {
             (pull.class, is_first_attempt && !pull.attempts.is_empty());
         let source = self.resolve_target(contact.into());
         let host = &self.hosts[source.0];
-        if !self.is_responsive(host_id, source) || host.peer.is_none() || host.contact != contact {
+        if !self.is_responsive(host_id, source)
+            || host.peer.is_none()
+            || host.contact != contact
+            || !self.permits_pull(source, host_id)
+        {
             return self.schedule_next_attempt(host_id, chunk_id, source);
         }
         let transfer = Transfer {

@@ -1,6 +1,6 @@
 //! A fixed sample of the seeds that the `heronfs-sim` binary runs.
 
-use heronfs_sim::{run_lost_log_seed, run_seed, run_seed_with_packs};
+use heronfs_sim::{run_lost_log_seed, run_seed, run_seed_with_packs, run_seed_with_roles};
 
 fn run_seeds(seeds: std::ops::Range<u64>) {
     let reports: Vec<_> = seeds.map(run_seed).collect();
@@ -41,4 +41,9 @@ fn seed_replays_exactly() {
 fn packed_files_survive_random_faults_while_their_neighbors_are_reclaimed() {
     let reports = Vec::from_iter((0..4).map(run_seed_with_packs));
     assert!(reports.iter().any(|report| report.counters.reclaimed_chunk_count > 0));
+}
+
+#[test]
+fn random_runs_with_storage_peers_violate_nothing() {
+    (0..4).for_each(|seed| _ = run_seed_with_roles(seed));
 }

@@ -6,12 +6,11 @@ use std::time::Duration;
 use anyhow::Context as _;
 use clap::Args;
 use futures::TryStreamExt;
-use futures::future::join_all;
 use heronfs_client::{Client, Error, ErrorKind};
 use heronfs_net::{ADMIN_NAME, CredentialError, FLEET_NAME};
 use heronfs_proto::enrollment::{MachineProfile, MachineRecord};
 use heronfs_proto::index::IndexError;
-use heronfs_proto::{FeatureLevel, MachineName, RingKey, Role};
+use heronfs_proto::{FeatureLevel, MachineName, Role};
 use serde_json::json;
 
 use super::parse_credential_name;
@@ -175,32 +174,7 @@ async fn revoke_files(client: &Client, name: &str, is_forced: bool) -> anyhow::R
         ))
         .into());
     }
-    if is_forced {
-        check_root_voters(client, name).await?;
-    }
     Ok(client.revoke_credential(name).await?)
-}
-
-/// A machine whose fleet credential is revoked needs the root group to renew its certificate, so that
-/// group must keep a quorum without such machines. A voter that does not answer prevents nothing.
-async fn check_root_voters(client: &Client, name: &str) -> Result<(), UsageError> {
-    let client = &client.with_timeout(LOOKUP_TIMEOUT.min(client.timeout()));
-    let members = client.list_group_members(RingKey::root_group()).await.unwrap_or_default();
-    let answering = members.iter().filter(|member| member.report.is_some());
-    let statuses = join_all(answering.map(|member| client.get_peer_status(member.contact))).await;
-    let statuses = statuses.iter().flatten();
-    let machines = statuses.clone().filter(|status| status.issuer_name.as_deref() == Some(name));
-    let addresses =
-        Vec::from_iter(machines.map(|status| status.summary.contact.address.to_string()));
-    let excluded_count = addresses.len() + statuses.filter(|it| it.credential_name == name).count();
-    if addresses.is_empty() || 2 * excluded_count < members.len() {
-        return Ok(());
-    }
-    Err(UsageError(format!(
-        "without {name:?} the root index would have no quorum, and no machine could renew its \
-         certificate; give the seeds a new fleet credential, then restart {}",
-        addresses.join(", ")
-    )))
 }
 
 pub async fn list_revoked_names(context: &Context) -> anyhow::Result<()> {
