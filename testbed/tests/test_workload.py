@@ -28,6 +28,13 @@ def test_always_on_selection_takes_only_always_on_hosts() -> None:
     assert len(list_victims(workload) & workload.always_on_indexes) == 10
 
 
+def test_index_peers_are_always_on_hosts_without_a_client() -> None:
+    workload = load_workload(WORKLOAD_DIRECTORY / "weekend.toml", ["cluster.index_peer_count=9"])
+    indexes = set(workload.index_peer_indexes)
+    assert len(indexes) == 9
+    assert indexes <= workload.always_on_indexes - set(workload.client_indexes)
+
+
 def test_only_clients_get_the_client_link_factor() -> None:
     workload = load_workload(WORKLOAD_DIRECTORY / "fast_readers.toml")
     rates = {index: workload.get_link_mbit(index) for index in range(120)}
@@ -36,7 +43,12 @@ def test_only_clients_get_the_client_link_factor() -> None:
 
 
 @pytest.mark.parametrize(
-    "override", ["cluster.always_on_fraction=1.5", "cluster.client_link_factor=0"]
+    "override",
+    [
+        "cluster.always_on_fraction=1.5",
+        "cluster.client_link_factor=0",
+        "cluster.index_peer_count=2",
+    ],
 )
 def test_value_out_of_range_is_refused(override: str) -> None:
     with pytest.raises(ValueError, match=override.removeprefix("cluster.").partition("=")[0]):
