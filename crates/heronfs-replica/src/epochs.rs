@@ -152,7 +152,8 @@ impl ReplicaControl {
     }
 }
 
-/// Returns a segment whose status is requested only for the epochs in the answer.
+/// Returns a segment whose status is requested only for the epochs in the answer. It is no pack,
+/// about which nothing is asked without a known chunk.
 pub(crate) fn build_probe_id(volume_id: VolumeId) -> SegmentId {
-    SegmentId { blob_id: BlobId { volume_id, epoch: 0, sequence: u64::MAX }, index: 0 }
+    SegmentId { blob_id: BlobId { volume_id, epoch: 0, sequence: BlobId::PACK_MARK - 1 }, index: 0 }
 }

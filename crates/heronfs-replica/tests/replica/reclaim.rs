@@ -1,6 +1,6 @@
 //! Deletion of dead blobs.
 
-use heronfs_proto::{Epochs, SegmentId, VolumeId};
+use heronfs_proto::{BlobId, ChunkId, Epochs, SegmentId, VolumeId};
 use heronfs_replica::ReplicaInput;
 
 use crate::cluster::*;
@@ -205,4 +205,48 @@ fn slow_checks_of_some_volumes_do_not_exclude_the_others() {
     for peer in &cluster.peers {
         assert_eq!(peer.checked_volume_ids[..6], volume_ids);
     }
+}
+
+/// Starts a cluster with a pack, and waits until a holder has deleted the file of its first chunk.
+/// Returns the holders and the other chunks.
+fn delete_first_file_of_pack(seed: u64) -> (Cluster, Vec<usize>, Vec<ChunkId>) {
+    let (mut cluster, segment_id) = (Cluster::new(seed, 30), create_segment_id(BlobId::PACK_MARK));
+    let holders = cluster.insert_segment(segment_id, 6);
+    cluster.start_all();
+    cluster.advance_time(seconds(100));
+    let mut chunk_ids =
+        Vec::from_iter(segment_id.list_chunks(cluster.peers[holders[0]].disk[&segment_id]));
+    let dead_id = chunk_ids.remove(0);
+    cluster.dead_blob_ids.insert(dead_id.blob_id);
+    while count_copies(&cluster, dead_id) == 6 {
+        cluster.advance_time(std::time::Duration::from_millis(1));
+    }
+    (cluster, holders, chunk_ids)
+}
+
+fn count_copies(cluster: &Cluster, chunk_id: ChunkId) -> usize {
+    let running = cluster.peers.iter().filter(|peer| peer.process.is_some());
+    let bitmaps = running.filter_map(|peer| peer.disk.get(&chunk_id.segment_id()));
+    bitmaps.filter(|&held| held & chunk_id.bit() != 0).count()
+}
+
+#[test]
+fn dead_file_of_a_pack_is_deleted_alone_and_without_a_repair() {
+    let (mut cluster, _, live_ids) = delete_first_file_of_pack(1);
+    cluster.advance_time(seconds(2));
+    let dead_id = ChunkId { blob_id: live_ids[0].segment_id().blob_id, index: 0 };
+    assert_eq!(count_copies(&cluster, dead_id), 0);
+    cluster.advance_time(seconds(120));
+    assert!(live_ids.iter().all(|&chunk_id| count_copies(&cluster, chunk_id) == 6));
+    assert_eq!(cluster.pull_count, 0);
+}
+
+#[test]
+fn dead_flag_in_a_pack_does_not_delay_the_repair_of_its_other_files() {
+    let (mut cluster, holders, live_ids) = delete_first_file_of_pack(2);
+    cluster.is_index_reachable = false;
+    cluster.advance_time(seconds(1));
+    cluster.stop_peers(holders[..4].iter().copied());
+    cluster.advance_time(seconds(15));
+    assert!(live_ids.iter().all(|&chunk_id| count_copies(&cluster, chunk_id) >= 3));
 }
