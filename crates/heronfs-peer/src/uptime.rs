@@ -72,8 +72,9 @@ impl UptimeHistory {
 
     /// Rates the peer. `is_always_on` is its setting.
     pub fn rate_uptime(&self, is_always_on: bool) -> UptimeRating {
-        let night_count = self.up_seconds.len().saturating_sub(1) / HOURS_PER_DAY;
-        let night_count = night_count.min(2 * RATED_NIGHT_COUNT);
+        let whole_hour_count =
+            (self.end_time / HOUR_SECONDS).saturating_sub(self.start_time.div_ceil(HOUR_SECONDS));
+        let night_count = (whole_hour_count as usize / HOURS_PER_DAY).min(2 * RATED_NIGHT_COUNT);
         if night_count < MIN_NIGHT_COUNT {
             return UptimeRating::from_setting(is_always_on);
         }
@@ -97,6 +98,7 @@ impl UptimeHistory {
                 tier: rating.tier.clamp(best_tier, select_tier(scaled_count)),
                 off_night_count: off_count as u8,
                 observed_night_count: observed_count as u8,
+                is_always_on,
             };
         }
         if is_always_on && rating.tier <= AvailabilityTier::SOMETIMES_OFF {
@@ -125,6 +127,8 @@ pub struct UptimeRating {
     pub off_night_count: u8,
     /// The number of rated nights; 0 if the history is too short.
     pub observed_night_count: u8,
+    /// Its setting, which the history may have overridden.
+    is_always_on: bool,
 }
 
 impl Default for UptimeRating {
@@ -140,7 +144,18 @@ impl UptimeRating {
             true => AvailabilityTier::ALWAYS_ON,
             false => AvailabilityTier::SOMETIMES_OFF,
         };
-        Self { tier, off_night_count: 0, observed_night_count: 0 }
+        Self { tier, off_night_count: 0, observed_night_count: 0, is_always_on }
+    }
+
+    /// Returns a warning if the history contradicts the setting.
+    pub fn describe_override(self) -> Option<String> {
+        let Self { tier, off_night_count, observed_night_count, is_always_on } = self;
+        (is_always_on && tier != AvailabilityTier::ALWAYS_ON).then(|| {
+            format!(
+                "the setting always-on is ignored, because the peer was off on {off_night_count} of \
+                 the last {observed_night_count} nights; keep the host on or remove the setting"
+            )
+        })
     }
 
     /// Writes the rating into `local`. Unless `has_habits`, only the setting affects the tier.
@@ -233,12 +248,13 @@ mod tests {
     }
 
     #[test]
-    fn daily_restart_is_no_night_off() {
-        let mut history = UptimeHistory::new(START_TIME);
+    fn daily_restart_and_the_hour_of_the_installation_are_no_nights_off() {
+        let start_time = START_TIME + HOUR_SECONDS - 60;
+        let mut history = UptimeHistory::new(start_time);
         for day in 1..=30 {
-            history.record_uptime(START_TIME + day * DAY_SECONDS, DAY_SECONDS - 600);
+            history.record_uptime(start_time + day * DAY_SECONDS, DAY_SECONDS - 600);
+            assert_eq!(history.rate_uptime(false).off_night_count, 0);
         }
-        assert_eq!(history.rate_uptime(false).off_night_count, 0);
     }
 
     #[test]
@@ -256,6 +272,12 @@ mod tests {
         assert_eq!(get_tier_name(69, true, |it| it >= 60), "always-on");
         assert_eq!(get_tier_name(70, true, |it| it >= 60), "often-off");
         assert_eq!(get_tier_name(92, true, |it| (60..70).contains(&it)), "always-on");
+        let history = record_nights(70, |it| it >= 60);
+        assert!(
+            history.rate_uptime(true).describe_override().unwrap().contains("10 of the last 28")
+        );
+        assert_eq!(history.rate_uptime(false).describe_override(), None);
+        assert_eq!(UptimeRating::from_setting(true).describe_override(), None);
     }
 
     #[test]

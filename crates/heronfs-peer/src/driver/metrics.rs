@@ -84,6 +84,11 @@ fn register_gauges(registry: &mut Registry, status: &PeerStatus, plane: &DataPla
         ("link_busy", "1 if foreground traffic uses much of the link", summary.is_link_busy.into()),
         ("link_capacity_bytes_per_second", "Measured link capacity; 0 on loopback", link_capacity),
         ("stable", "1 if the peer usually stays on overnight", summary.is_stable.into()),
+        (
+            "availability_tier",
+            "The peer's tier, from 0 for always-on to 4 for mostly-off",
+            summary.get_availability_tier().get_index() as u64,
+        ),
         ("leaving", "1 during a graceful leave", summary.is_leaving.into()),
         ("retiring", "1 while the peer retires", summary.is_retiring.into()),
         ("warnings", "Warnings in the status report", status.warnings.len() as u64),

@@ -77,6 +77,7 @@ impl PeerCore {
         let mut warnings: Vec<_> = self.faults.warnings.values().cloned().collect();
         warnings.extend(self.list_unreachable_peers().map(describe_unreachable_peer));
         warnings.extend(self.positions.get_warning());
+        warnings.extend(self.host.uptime.describe_override());
         if let Some((detected_at, counted, ignored)) = self.last_clone
             && now - detected_at < CLONE_WARNING_LIFETIME
         {
