@@ -181,7 +181,8 @@ impl DiskQueue {
             self.read_cost = self.read_cost * decay + cost;
         }
         self.charged_until = now;
-        self.accumulated_pause += self.owner.get_pause(duration);
+        self.accumulated_pause +=
+            self.owner.get_pause(duration).max(self.owner.get_first_pause(duration));
         // A pause must be about as long as a job to show what other programs do meanwhile.
         if self.accumulated_pause >= duration.max(MIN_PAUSE) {
             let pause = std::mem::take(&mut self.accumulated_pause) + (self.paused_until - now);

@@ -45,6 +45,8 @@ pub(super) struct OwnerLoad {
     sample: Option<(BootTime, DeviceCounters)>,
     during_jobs: Throughput,
     between_jobs: Throughput,
+    /// The total time between jobs, without decay.
+    idle_time: Duration,
 }
 
 impl OwnerLoad {
@@ -56,6 +58,7 @@ impl OwnerLoad {
         let seconds = (now - sampled_at).as_secs_f64();
         let work = request_count.max(byte_count / BYTES_PER_REQUEST);
         let busy_seconds = counters.busy_time.saturating_sub(previous.busy_time).as_secs_f64();
+        self.idle_time += (now - sampled_at) * u32::from(!has_job);
         let decay = (-seconds / AVERAGE_SECONDS).exp();
         for (sums, is_current) in
             [(&mut self.during_jobs, has_job), (&mut self.between_jobs, !has_job)]
@@ -64,6 +67,12 @@ impl OwnerLoad {
             sums.busy_seconds = sums.busy_seconds * decay + busy_seconds * f64::from(is_current);
             sums.seconds = sums.seconds * decay + seconds * f64::from(is_current);
         }
+    }
+
+    /// Returns the time without jobs that a first estimate still needs, after a job that took
+    /// `duration`. A peer that starts under load would otherwise see the owner only after many jobs.
+    pub fn get_first_pause(&self, duration: Duration) -> Duration {
+        (duration * 2).saturating_sub(self.idle_time) * u32::from(self.during_jobs.work > 0.0)
     }
 
     /// Returns how long the disk should be left alone after a job that took `duration`.
