@@ -31,6 +31,13 @@ impl BlockSet {
         }
     }
 
+    /// Adds the members of `word`.
+    pub fn add_word(&mut self, word_index: u32, word: u64) {
+        if word != 0 {
+            self.set_word(word_index, self.get_word(word_index) | word);
+        }
+    }
+
     /// Sets those of `words` whose index is in `word_indexes`.
     pub fn set_words_within(&mut self, words: &[(u32, u64)], word_indexes: Range<u32>) {
         for &(word_index, word) in words.iter().filter(|(index, _)| word_indexes.contains(index)) {
@@ -85,7 +92,7 @@ impl BlockSet {
     }
 
     /// Returns the nonzero words with their indexes, in increasing order.
-    pub fn iter_words(&self) -> impl Iterator<Item = (u32, u64)> + '_ {
+    pub fn iter_words(&self) -> impl Iterator<Item = (u32, u64)> + Clone + '_ {
         self.words.iter().copied()
     }
 }

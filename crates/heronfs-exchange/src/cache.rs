@@ -4,6 +4,7 @@
 //! by the lease of the file that names it.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
 use heronfs_proto::BlobId;
 
@@ -53,6 +54,19 @@ impl BlockCache {
 
     pub fn get_block(&self, block_id: BlockId) -> Option<&Block> {
         self.blobs.get(&block_id.blob_id)?.blocks.get(&block_id.index)
+    }
+
+    pub fn contains_block(&self, block_id: BlockId) -> bool {
+        self.blobs.get(&block_id.blob_id).is_some_and(|blob| blob.indexes.contains(block_id.index))
+    }
+
+    pub fn iter_blocks(
+        &self,
+        blob_id: BlobId,
+        indexes: Range<u32>,
+    ) -> impl Iterator<Item = (u32, &Block)> {
+        let blocks = self.blobs.get(&blob_id).map(|blob| blob.blocks.range(indexes));
+        blocks.into_iter().flatten().map(|(&index, block)| (index, block))
     }
 
     pub fn read_bitmap(&self, blob_id: BlobId, first_word_index: u32) -> Bitmap {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use heronfs_memory::release_free_buffers;
+use heronfs_memory::{get_memory_limit, release_free_buffers};
 use heronfs_net::ControlPool;
 use heronfs_proto::control::Holder;
 use heronfs_proto::read::ReaderMessage;
@@ -24,6 +24,9 @@ use crate::scheduler::{Extent, Output, Scheduler, SourceId, StreamId};
 use crate::server::Backend;
 use crate::sharing::{SharingBackend, start_sharing};
 use crate::source_connection::{SourceReply, run_source_connection};
+
+/// The read-ahead of a fast link may take this fraction of the memory of the host or of the cgroup.
+const MEMORY_DIVISOR: u64 = 8;
 
 /// Looks up the holders of a segment; more thoroughly as the second argument, a retry count, grows.
 /// A failure gives no holders, and the lookup is repeated.
@@ -143,6 +146,9 @@ impl Exchange {
         let runtime = self.prepare_runtime(block_count);
         let (sender, events) = mpsc::unbounded_channel();
         let mut state = self.shared.state.lock();
+        if Scheduler::is_long_stream(block_count) {
+            state.scheduler.set_memory_limit(get_memory_limit() / MEMORY_DIVISOR);
+        }
         if let Some(address) =
             state.share_address.take_if(|_| Scheduler::is_long_stream(block_count))
         {
@@ -206,6 +212,11 @@ impl Exchange {
         self.shared.state.lock().scheduler.set_link_capacity(capacity);
     }
 
+    /// Returns the rate that the link has carried for this exchange, in bytes per second; 0 if unknown.
+    pub fn get_link_rate(&self) -> u64 {
+        self.shared.inspect_scheduler(Scheduler::get_link_rate)
+    }
+
     /// Replaces the capability of those of `blob_ids` that are being read.
     pub fn update_capability(&self, blob_ids: &[BlobId], capability: &Capability) {
         self.shared.update_scheduler(|scheduler, _| {
@@ -217,7 +228,7 @@ impl Exchange {
     pub fn get_cached_blocks(&self, blob_id: BlobId, blocks: Range<u32>) -> Option<Vec<Bytes>> {
         self.shared.inspect_scheduler(|scheduler| {
             let get_data =
-                |index| Some(scheduler.cache().get_block(BlockId { blob_id, index })?.data.clone());
+                |index| Some(scheduler.get_block(BlockId { blob_id, index })?.data.clone());
             blocks.map(get_data).collect()
         })
     }
@@ -228,8 +239,7 @@ impl Exchange {
         block_ids: impl IntoIterator<Item = BlockId>,
     ) -> Vec<(BlockId, Block)> {
         self.shared.inspect_scheduler(|scheduler| {
-            let find_block =
-                |block_id| Some((block_id, scheduler.cache().get_block(block_id)?.clone()));
+            let find_block = |block_id| Some((block_id, scheduler.get_block(block_id)?.clone()));
             block_ids.into_iter().filter_map(find_block).collect()
         })
     }
@@ -357,6 +367,11 @@ impl BlockStream {
         self.shared.update_scheduler(|scheduler, now| {
             scheduler.advance_stream(now, self.stream_id, consumed_count, read_ahead_count);
         });
+    }
+
+    /// Returns how many blocks beyond the consumed ones should be pushed. It follows the link's rate.
+    pub fn get_horizon(&self) -> u64 {
+        self.shared.inspect_scheduler(Scheduler::get_horizon)
     }
 
     /// Returns the number of blocks that have arrived from sources, in any order.

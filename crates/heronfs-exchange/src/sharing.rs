@@ -63,7 +63,7 @@ impl Backend for SharingBackend {
 
 impl BlockProvider for Scheduler {
     fn read_block(&mut self, _: BootTime, block_id: BlockId) -> Poll<Result<Block, MissingCause>> {
-        Poll::Ready(self.cache().get_block(block_id).cloned().ok_or(MissingCause::Absent))
+        Poll::Ready(self.get_block(block_id).cloned().ok_or(MissingCause::Absent))
     }
 
     fn join_blob(
@@ -77,7 +77,7 @@ impl BlockProvider for Scheduler {
     }
 
     fn read_bitmaps(&mut self, _: BootTime, blob_id: BlobId, first_word_index: u32) -> Bitmaps {
-        let available = self.cache().read_bitmap(blob_id, first_word_index);
+        let available = self.read_bitmap(blob_id, first_word_index);
         Bitmaps { available, ..Bitmaps::default() }
     }
 }

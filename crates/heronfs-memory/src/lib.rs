@@ -3,6 +3,7 @@
 mod block_buffer;
 mod buffer_pool;
 mod huge_page_buffer;
+mod limit;
 mod page_cache;
 mod pipe_writer;
 mod shared_memory;
@@ -10,6 +11,7 @@ mod shared_memory;
 pub use block_buffer::{BlockBuffer, release_free_buffers};
 pub use buffer_pool::{BufferPool, PooledBuffer};
 pub use huge_page_buffer::HugePageBuffer;
+pub use limit::get_memory_limit;
 pub use page_cache::{
     MappedFile, MappedPages, is_resident, load_pages, read_resident_bytes, start_write_back,
     write_back,

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use heronfs_exchange::{BlockStream, DeliveredBlock, Extent, Locator, StreamEvent};
+use heronfs_exchange::{
+    BlockStream, DeliveredBlock, Extent, Locator, MAX_READ_AHEAD_BLOCKS, StreamEvent,
+};
 use tokio::sync::{mpsc, watch};
 
 use super::SharedState;
@@ -104,6 +106,14 @@ impl CachedStream {
             limits.fetch_count = limits.send_count.max(consumed_count + read_ahead_count);
             *limits != previous
         });
+    }
+
+    /// Returns how many blocks beyond the consumed ones should be pushed.
+    pub fn get_horizon(&self) -> u64 {
+        match &self.route {
+            Route::Direct(stream) => stream.get_horizon(),
+            Route::Cache { .. } => MAX_READ_AHEAD_BLOCKS,
+        }
     }
 
     /// Returns the next event, or `None` for a prefetch. This is cancel safe.

@@ -19,6 +19,8 @@ const BLOCK_LENGTH: u64 = BLOCK_BYTES as u64;
 const MAX_PUSHED_EXTENTS: usize = 16;
 /// The limit for a spliced file of few blobs, whose extents are short and share their holders.
 const MAX_PUSHED_SLICES: usize = 64;
+/// Extents of one whole chunk, as of a striped blob, have their own limit in such a file: 32 segments.
+const MAX_PUSHED_CHUNKS: usize = 2048;
 
 /// An extent that the exchange has and the consumer has not finished.
 struct PushedExtent {
@@ -27,6 +29,7 @@ struct PushedExtent {
     /// The bytes at the start of the next block that precede the range.
     skipped_bytes: u64,
     remaining_bytes: u64,
+    is_chunk: bool,
 }
 
 pub(super) struct ExtentProducer {
@@ -35,6 +38,8 @@ pub(super) struct ExtentProducer {
     /// The ranges of the file that are not yet pushed. None is empty.
     unpushed: VecDeque<Range<u64>>,
     pushed: VecDeque<PushedExtent>,
+    /// Those of `pushed` that are one whole chunk.
+    pushed_chunk_count: usize,
     pushed_block_count: u64,
     consumed_block_count: u64,
     /// The end of the last range.
@@ -68,6 +73,7 @@ impl ExtentProducer {
             blocks,
             unpushed,
             pushed,
+            pushed_chunk_count: 0,
             pushed_block_count: 0,
             consumed_block_count: 0,
             end,
@@ -86,16 +92,26 @@ impl ExtentProducer {
 
     /// Lets the exchange fetch `read_ahead_count` blocks beyond those consumed.
     pub async fn feed_extents(&mut self, read_ahead_count: u64) -> Result<()> {
-        let has_few_blobs = self.version.entry.blobs.len() <= MAX_PUSHED_EXTENTS;
-        let max_extent_count = if has_few_blobs { MAX_PUSHED_SLICES } else { MAX_PUSHED_EXTENTS };
-        while !self.unpushed.is_empty()
-            && self.pushed.len() < max_extent_count
-            && self.pushed_block_count < self.consumed_block_count + read_ahead_count
-        {
+        let end = self.consumed_block_count + read_ahead_count.min(self.blocks.get_horizon());
+        while !self.unpushed.is_empty() && self.can_push_extent() && self.pushed_block_count < end {
             self.push_next_extent().await?;
+            // The hashes of later extents may need the index.
+            if self.consumed_block_count == 0 && self.pushed.len().is_power_of_two() {
+                self.blocks.advance(0, read_ahead_count);
+            }
         }
         self.blocks.advance(self.consumed_block_count, read_ahead_count);
         Ok(())
+    }
+
+    fn can_push_extent(&self) -> bool {
+        match self.version.entry.blobs.len() <= MAX_PUSHED_EXTENTS {
+            true => {
+                self.pushed_chunk_count < MAX_PUSHED_CHUNKS
+                    && self.pushed.len() - self.pushed_chunk_count < MAX_PUSHED_SLICES
+            }
+            false => self.pushed.len() < MAX_PUSHED_EXTENTS,
+        }
     }
 
     /// Consumes the next block and returns the part of it that is in the range, or `None` if no
@@ -107,6 +123,7 @@ impl ExtentProducer {
         extent.remaining_bytes -= length;
         extent.position += length;
         if extent.remaining_bytes == 0 {
+            self.pushed_chunk_count -= usize::from(extent.is_chunk);
             self.pushed.pop_front();
         }
         self.consumed_block_count += 1;
@@ -130,7 +147,10 @@ impl ExtentProducer {
         self.unpushed[0].start += end - start;
         self.unpushed.pop_front_if(|range| range.is_empty());
         self.pushed_block_count += blocks.len() as u64;
+        let is_chunk = end - start == chunk_size.bytes();
+        self.pushed_chunk_count += usize::from(is_chunk);
         self.pushed.push_back(PushedExtent {
+            is_chunk,
             position,
             skipped_bytes: start % BLOCK_LENGTH,
             remaining_bytes: end - start,

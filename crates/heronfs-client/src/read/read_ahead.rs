@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use heronfs_exchange::MAX_READ_AHEAD_BLOCKS;
+use heronfs_exchange::MAX_WINDOW_BLOCKS;
 use heronfs_proto::BLOCK_BYTES;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -87,7 +87,7 @@ async fn follow_window(
             && producer.consume_block().is_some()
         {}
         let block_count = end.div_ceil(BLOCK_BYTES as u64) - start / BLOCK_BYTES as u64;
-        if let Err(error) = producer.feed_extents(block_count.min(MAX_READ_AHEAD_BLOCKS)).await {
+        if let Err(error) = producer.feed_extents(block_count.min(MAX_WINDOW_BLOCKS)).await {
             tracing::debug!(%error, "the read-ahead failed");
         }
         let mut change = timeout(PREFETCHED_BYTES_LIFETIME, windows.changed()).await;

@@ -10,11 +10,13 @@ use rand::seq::IndexedRandom;
 
 use super::Scheduler;
 use super::blob::{Blob, Link};
-use super::deadlines::get_deadline_factor;
+use super::deadlines::Deadlines;
+use super::fetch::Fetch;
 use super::source::{PendingRequest, Source, SourceId};
-use super::stream::{Stream, StreamId};
+use super::stream::StreamId;
+use super::window::RequestLimits;
 use crate::block::BlockId;
-use crate::block_set::iter_indexes;
+use crate::block_set::{BlockSet, iter_indexes};
 
 /// A source in another zone costs this many target delays more. A factor instead would multiply
 /// its congestion too, and keep a reader at a saturated source of its own zone.
@@ -24,158 +26,191 @@ const OTHER_ZONE_TARGET_COUNT: f64 = 20.0;
 const ZONE_BITMAP_TIMEOUT: Duration = Duration::from_millis(50);
 /// A source on this host is preferred until it stalls, which leaves the others to other readers.
 const LOCAL_SOURCE_FACTOR: f64 = 0.02;
-/// The cost factor for each earlier extent that still has blocks to request.
-const LATER_EXTENT_PENALTY: f64 = 2.0;
-/// The number of extents of a stream that compete for a request.
-const MAX_COMPETING_EXTENTS: usize = 4;
 /// A holder gets a random block among this many for each reader at the same position, so
 /// that the readers fetch different blocks and then exchange them.
 const SPREAD_BLOCKS_PER_READER: usize = 24;
 const MAX_SPREAD_BLOCKS: usize = 384;
 
-#[derive(Debug)]
-struct Assignment {
+/// A source that may get a request for a fetch of a stream.
+#[derive(Clone, Copy, Debug)]
+struct Candidate {
+    /// A lower bound, unless `is_exact`.
     cost: f64,
+    is_exact: bool,
     source_id: SourceId,
-    blob_id: BlobId,
-    /// One of these is requested, at random.
-    first_blocks: Vec<u32>,
     fetch_index: usize,
+}
+
+/// The choices of one stream during one assignment. Costs only rise, so only the lowest is updated.
+struct Ranking {
+    stream_id: StreamId,
+    deadlines: Deadlines,
+    /// The cheapest is last.
+    candidates: Vec<Candidate>,
+}
+
+impl Ranking {
+    fn insert_candidate(&mut self, candidate: Candidate) {
+        let index = self.candidates.partition_point(|other| other.cost >= candidate.cost);
+        self.candidates.insert(index, candidate);
+    }
+}
+
+/// Returns the nonzero words of those of `blocks` that `fetch` needs and that have no request.
+fn iter_unrequested_words(
+    blob: &Blob,
+    fetch: &Fetch,
+    blocks: &BlockSet,
+) -> impl Iterator<Item = (u32, u64)> + Clone {
+    let needed =
+        blocks.iter_words().map(|(index, word)| (index, word & fetch.needed.get_word(index)));
+    (needed.filter(|&(_, word)| word != 0))
+        .map(|(index, word)| (index, word & !blob.requested.get_word(index)))
+        .filter(|&(_, word)| word != 0)
 }
 
 impl Scheduler {
     /// Issues requests while the window has room, for the streams in turn.
     pub(super) fn assign_requests(&mut self, now: BootTime) {
-        let run_length = self.window.get_run_length();
-        let has_capacity = |this: &Self| this.window.has_capacity(this.window_request_count);
+        let limits = self.window.get_request_limits();
+        let has_capacity = |this: &Self| limits.has_capacity(this.window_request_count);
         if !has_capacity(self) {
             return;
         }
         self.request_stalled_blocks(now);
         let later = self.streams.range(self.last_served_stream_id + 1..);
         let earlier = self.streams.range(..=self.last_served_stream_id);
-        let mut stream_ids: Vec<_> = later.chain(earlier).map(|(&id, _)| id).collect();
-        while !stream_ids.is_empty() {
-            stream_ids
-                .retain(|&id| has_capacity(self) && self.request_next_run(now, id, run_length));
+        let mut rankings = Vec::from_iter(later.chain(earlier).map(|(&id, _)| (id, None)));
+        while !rankings.is_empty() {
+            rankings.retain_mut(|(stream_id, ranking)| {
+                has_capacity(self) && {
+                    let ranking = ranking.get_or_insert_with(|| self.rank_sources(now, *stream_id));
+                    self.request_next_run(now, ranking, limits)
+                }
+            });
         }
         if has_capacity(self) {
-            self.hedge_late_requests(now);
-            self.move_queued_requests(now);
+            self.repeat_late_requests(now, true);
         }
     }
 
-    fn request_next_run(&mut self, now: BootTime, stream_id: StreamId, run_length: usize) -> bool {
-        let Some(assignment) = self.choose_assignment(now, stream_id) else { return false };
-        let Assignment { source_id, blob_id, first_blocks, fetch_index, .. } = assignment;
-        let first = *first_blocks.choose(&mut self.rng).expect("an assignment has a block");
-        let blob = &self.blobs[&blob_id];
-        let needed = &self.streams[&stream_id].fetches[fetch_index].needed;
-        let available = &blob.links[&source_id].available;
-        let is_eligible = |&index: &u32| {
-            needed.contains(index) && available.contains(index) && !blob.requested.contains(index)
-        };
-        let max_length = run_length.min(self.sources[&source_id].count_free_slots(now));
-        // Runs that straddle a multiple of `run_length` would leave gaps for shorter ones.
-        let aligned = first - first % run_length as u32;
-        let first = (aligned..=first).rev().take_while(is_eligible).last().unwrap_or(first);
-        let run = (first..aligned + run_length as u32).take(max_length);
-        let length = run.take_while(is_eligible).count() as u32;
-        self.request_blocks(now, source_id, blob_id, first..first + length);
-        self.last_served_stream_id = stream_id;
-        true
+    fn rank_sources(&self, now: BootTime, stream_id: StreamId) -> Ranking {
+        let (stream, mut candidates) = (&self.streams[&stream_id], Vec::new());
+        for (fetch_index, fetch) in stream.fetches.iter().enumerate() {
+            let Some(index) = fetch.find_first_needed_index() else { continue };
+            let links = self.blobs[&fetch.blob_id].iter_links(self.chunk_size, index);
+            for (source_id, link) in links.filter(|(_, link)| !link.available.is_empty()) {
+                let source = &self.sources[&source_id];
+                let cost = match link.stored.is_empty() {
+                    true => self.get_request_cost(now, source, self.get_zone_cost(source)),
+                    false => self.get_request_cost(now, source, 0.0),
+                };
+                candidates.extend(cost.map(|cost| Candidate {
+                    cost,
+                    is_exact: false,
+                    source_id,
+                    fetch_index,
+                }));
+            }
+        }
+        candidates.sort_by(|left, right| right.cost.total_cmp(&left.cost));
+        Ranking { stream_id, deadlines: self.get_request_deadlines(stream), candidates }
     }
 
-    fn choose_assignment(&self, now: BootTime, stream_id: StreamId) -> Option<Assignment> {
-        let mut best: Option<Assignment> = None;
-        let mut competing_count = 0;
-        let stream = &self.streams[&stream_id];
-        for fetch_index in 0..stream.fetches.len() {
-            let Some(mut assignment) = self.choose_source(now, stream, fetch_index) else {
+    /// Requests blocks from the cheapest source of `ranking`. Returns whether there was one.
+    fn request_next_run(
+        &mut self,
+        now: BootTime,
+        ranking: &mut Ranking,
+        limits: RequestLimits,
+    ) -> bool {
+        while let Some(candidate) = ranking.candidates.pop() {
+            let Candidate { source_id, fetch_index, .. } = candidate;
+            let fetch = &self.streams[&ranking.stream_id].fetches[fetch_index];
+            let (blob_id, blob, source) =
+                (fetch.blob_id, &self.blobs[&fetch.blob_id], &self.sources[&source_id]);
+            let free_count = (source.count_free_slots(now))
+                .min(limits.source_count.saturating_sub(source.requests.len()));
+            let available = &blob.links[&source_id].available;
+            let words = iter_unrequested_words(blob, fetch, available).map(|(index, word)| {
+                match source.is_other_zone {
+                    true => (index, word & !self.get_zone_word(now, blob, index)),
+                    false => (index, word),
+                }
+            });
+            let Some(earliest) = iter_indexes(words.clone()).next().filter(|_| free_count > 0)
+            else {
                 continue;
             };
-            assignment.cost *= LATER_EXTENT_PENALTY.powi(competing_count as i32);
-            if best.as_ref().is_none_or(|best| assignment.cost < best.cost) {
-                best = Some(assignment);
-            }
-            competing_count += 1;
-            if competing_count == MAX_COMPETING_EXTENTS {
-                break;
-            }
-        }
-        best
-    }
-
-    fn choose_source(
-        &self,
-        now: BootTime,
-        stream: &Stream,
-        fetch_index: usize,
-    ) -> Option<Assignment> {
-        let fetch = &stream.fetches[fetch_index];
-        let blob_id = fetch.extent.segment_id.blob_id;
-        let blob = &self.blobs[&blob_id];
-        let unrequested: Vec<_> = (fetch.needed.iter_words())
-            .map(|(word_index, word)| (word_index, word & !blob.requested.get_word(word_index)))
-            .filter(|&(_, word)| word != 0)
-            .collect();
-        if unrequested.is_empty() {
-            return None;
-        }
-        let mut unshared = None;
-        let mut best: Option<Assignment> = None;
-        for (source_id, mut cost) in self.rank_sources(now, blob) {
-            let (source, Link { available, stored, .. }) =
-                (&self.sources[&source_id], &blob.links[&source_id]);
-            let is_other_zone = source.is_other_zone;
-            let can_cost_less = is_other_zone && !stored.is_empty();
-            if !can_cost_less && best.as_ref().is_some_and(|best| best.cost <= cost) {
+            let cost = match (candidate.is_exact, words) {
+                (true, _) => candidate.cost,
+                (false, words) => {
+                    self.get_block_cost(now, &ranking.deadlines, fetch, source_id, earliest, words)
+                }
+            };
+            if ranking.candidates.last().is_some_and(|next| next.cost < cost) {
+                ranking.insert_candidate(Candidate { cost, is_exact: true, ..candidate });
                 continue;
             }
-            let words =
-                unrequested.iter().map(|&(index, word)| match word & available.get_word(index) {
-                    word @ 1.. if is_other_zone => {
-                        (index, word & !self.get_zone_word(now, blob, index))
-                    }
-                    word => (index, word),
-                });
-            let Some(earliest) = iter_indexes(words.clone()).next() else { continue };
-            if stored.contains(earliest) {
-                let mut owners = blob.links.values().filter(|it| it.available.contains(earliest));
-                // A block with one source crosses the zone's uplink however long it waits.
-                if is_other_zone && owners.nth(1).is_none() {
-                    cost = source.estimate_cost(now, 0.0);
-                }
-                cost *= get_deadline_factor(stream, fetch_index, words, self.window_request_count);
+            let mut first = earliest;
+            if source.has_fixed_bandwidth() && !blob.reader_ids.is_empty() {
+                let mut unshared = self.list_unshared_blocks(blob, fetch);
+                unshared.retain(|&index| available.contains(index));
+                first = unshared.choose(&mut self.rng).copied().unwrap_or(earliest);
             }
-            let mut first_blocks = Vec::new();
-            if source.has_fixed_bandwidth() {
-                let unshared: &Vec<u32> =
-                    unshared.get_or_insert_with(|| self.list_unshared_blocks(blob, &unrequested));
-                first_blocks.extend(unshared.iter().filter(|&&index| available.contains(index)));
-            }
-            if first_blocks.is_empty() {
-                first_blocks.push(earliest);
-            }
-            if best.as_ref().is_none_or(|best| cost < best.cost) {
-                best = Some(Assignment { cost, source_id, blob_id, first_blocks, fetch_index });
-            }
+            let is_eligible = |&index: &u32| {
+                fetch.needed.contains(index)
+                    && available.contains(index)
+                    && !blob.requested.contains(index)
+            };
+            // Runs that straddle a multiple of their length would leave gaps for shorter ones.
+            let run_length = limits.run_length as u32;
+            let aligned = first - first % run_length;
+            let first = (aligned..=first).rev().take_while(is_eligible).last().unwrap_or(first);
+            let run = (first..aligned + run_length).take(free_count);
+            let length = run.take_while(is_eligible).count() as u32;
+            self.request_blocks(now, source_id, blob_id, first..first + length);
+            self.last_served_stream_id = ranking.stream_id;
+            ranking.candidates.push(Candidate { is_exact: false, ..candidate });
+            return true;
         }
-        best
+        false
     }
 
-    /// Returns the sources of `blob` that can take a request, the cheapest first.
-    pub(super) fn rank_sources(&self, now: BootTime, blob: &Blob) -> Vec<(SourceId, f64)> {
-        let mut ranking: Vec<_> = (blob.links.keys())
-            .map(|&source_id| (source_id, &self.sources[&source_id]))
-            .filter(|(_, source)| source.count_free_slots(now) > 0)
-            .map(|(source_id, source)| {
-                let cost = source.estimate_cost(now, self.get_zone_cost(source));
-                (source_id, if source.is_local { cost * LOCAL_SOURCE_FACTOR } else { cost })
-            })
-            .collect();
-        ranking.sort_by(|left, right| left.1.total_cmp(&right.1));
-        ranking
+    /// Returns the cost of a request for the blocks in `words` of `fetch`, of which `earliest` is the first.
+    fn get_block_cost(
+        &self,
+        now: BootTime,
+        deadlines: &Deadlines,
+        fetch: &Fetch,
+        source_id: SourceId,
+        earliest: u32,
+        words: impl Iterator<Item = (u32, u64)>,
+    ) -> f64 {
+        let (blob, source) = (&self.blobs[&fetch.blob_id], &self.sources[&source_id]);
+        let get_cost =
+            |zone_cost| self.get_request_cost(now, source, zone_cost).unwrap_or(f64::INFINITY);
+        if !blob.links[&source_id].stored.contains(earliest) {
+            return get_cost(self.get_zone_cost(source));
+        }
+        // A block with one source crosses the zone's uplink however long it waits.
+        let has_other_source = source.is_other_zone && {
+            let links = blob.iter_links(self.chunk_size, earliest);
+            links.filter(|(_, link)| link.available.contains(earliest)).nth(1).is_some()
+        };
+        get_cost(f64::from(has_other_source) * self.get_zone_cost(source))
+            * deadlines.get_cost_factor(fetch, self.get_segment(fetch), words)
+    }
+
+    /// Returns the cost of one more request at `source`, if it can take one.
+    pub(super) fn get_request_cost(
+        &self,
+        now: BootTime,
+        source: &Source,
+        zone_cost: f64,
+    ) -> Option<f64> {
+        let factor = if source.is_local { LOCAL_SOURCE_FACTOR } else { 1.0 };
+        (source.count_free_slots(now) > 0).then(|| source.estimate_cost(now, zone_cost) * factor)
     }
 
     pub(super) fn get_zone_cost(&self, source: &Source) -> f64 {
@@ -189,7 +224,7 @@ impl Scheduler {
         blob: &'a Blob,
     ) -> impl Iterator<Item = (SourceId, &'a Link)> {
         let max_seconds = OTHER_ZONE_TARGET_COUNT * self.window.get_target_seconds();
-        blob.links.iter().map(|(&id, link)| (id, link)).filter(move |(source_id, link)| {
+        blob.iter_reader_links().filter(move |(source_id, link)| {
             let source = &self.sources[source_id];
             link.is_cache
                 && !source.has_fixed_bandwidth()
@@ -207,10 +242,11 @@ impl Scheduler {
         })
     }
 
-    /// Returns those of the first blocks of `unrequested` that no reader in this zone has.
-    fn list_unshared_blocks(&self, blob: &Blob, unrequested: &[(u32, u64)]) -> Vec<u32> {
-        let readers = blob.links.iter().map(|(id, link)| (&self.sources[id], link));
-        let readers: Vec<_> = readers.filter(|(source, _)| !source.is_holder()).collect();
+    /// Returns those of the first unrequested blocks of `fetch` that no reader in this zone has.
+    fn list_unshared_blocks(&self, blob: &Blob, fetch: &Fetch) -> Vec<u32> {
+        let unrequested = Vec::from_iter(iter_unrequested_words(blob, fetch, &fetch.needed));
+        let readers =
+            Vec::from_iter(blob.iter_reader_links().map(|(id, it)| (&self.sources[&id], it)));
         let (last_word_index, _) = unrequested[unrequested.len() - 1];
         // A reader that has the end of the read-ahead is far ahead, and competes for nothing.
         let competing_reader_count = readers

@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use heronfs_proto::control::Holder;
-use heronfs_proto::{BootTime, Capability};
+use heronfs_proto::{BlobId, BootTime, Capability, ChunkSize};
 
 use super::source::SourceId;
 use super::stream::StreamId;
+use crate::block::BlockId;
 use crate::block_set::BlockSet;
 
 /// The use of one source for one blob.
@@ -51,6 +52,10 @@ impl Link {
 #[derive(Debug)]
 pub(super) struct Segment {
     pub holders: Vec<Holder>,
+    /// The sources of those that have been dialed. They can have failed since.
+    pub holder_ids: Vec<SourceId>,
+    /// The time for one block if all responsive holders send; 0 if they do not limit the rate.
+    pub block_seconds: f64,
     pub is_locating: bool,
     /// The lookups since the segment's latest block.
     pub lookup_count: u32,
@@ -66,9 +71,10 @@ pub(super) struct Segment {
 
 impl Segment {
     pub fn new(now: BootTime) -> Self {
-        let holders = Vec::new();
         Self {
-            holders,
+            holders: Vec::new(),
+            holder_ids: Vec::new(),
+            block_seconds: 0.0,
             is_locating: false,
             lookup_count: 0,
             located_at: now,
@@ -97,20 +103,23 @@ impl Load {
     }
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(super) struct Blob {
+    pub id: BlobId,
     pub capability: Capability,
     pub block_count: u32,
     /// By segment index. The blob is forgotten with its last segment.
     pub segments: BTreeMap<u32, Segment>,
     pub links: BTreeMap<SourceId, Link>,
+    /// The sharing readers among `links`.
+    pub reader_ids: BTreeSet<SourceId>,
     /// The blocks with a request that is not superseded.
     pub requested: BlockSet,
     /// The position that sharing readers were last given, once the blob's swarm is joined.
     pub subscribed_position: Option<u32>,
     /// When a holder first referred other readers, or said that there are none.
     pub referred_at: Option<BootTime>,
-    /// The streams that have read the blob. Closed ones are removed with the unused state.
+    /// The streams that have read the blob. A closed one can remain until unused state expires.
     pub stream_ids: BTreeSet<StreamId>,
     pub loads: Vec<Load>,
     /// Whether any holder has needed its disk for the blob.
@@ -122,6 +131,47 @@ pub(super) struct Blob {
 }
 
 impl Blob {
+    pub fn new(id: BlobId) -> Self {
+        Self {
+            id,
+            capability: Capability::default(),
+            block_count: 0,
+            segments: BTreeMap::new(),
+            links: BTreeMap::new(),
+            reader_ids: BTreeSet::new(),
+            requested: BlockSet::default(),
+            subscribed_position: None,
+            referred_at: None,
+            stream_ids: BTreeSet::new(),
+            loads: Vec::new(),
+            is_cold: false,
+            has_loaded_buffer: false,
+            assigned: BlockSet::default(),
+        }
+    }
+
+    /// Returns the links that can have the block at `index`: its segment's holders, and all readers.
+    pub fn iter_links(
+        &self,
+        chunk_size: ChunkSize,
+        index: u32,
+    ) -> impl Iterator<Item = (SourceId, &Link)> + Clone {
+        let segment_id = BlockId { blob_id: self.id, index }.get_chunk_id(chunk_size).get_part_id();
+        let holder_ids =
+            self.segments.get(&segment_id.index).into_iter().flat_map(|it| &it.holder_ids);
+        holder_ids.filter_map(|id| Some((*id, self.links.get(id)?))).chain(self.iter_reader_links())
+    }
+
+    pub fn iter_reader_links(&self) -> impl Iterator<Item = (SourceId, &Link)> + Clone {
+        self.reader_ids.iter().map(|id| (*id, &self.links[id]))
+    }
+
+    /// Returns whether the source was linked.
+    pub fn remove_link(&mut self, source_id: SourceId) -> bool {
+        self.reader_ids.remove(&source_id);
+        self.links.remove(&source_id).is_some()
+    }
+
     /// Buffers can overlap, so the eviction of one does not affect the blocks reserved in another.
     /// A block that the holder has failed to deliver stays unavailable.
     pub fn reconcile_available_blocks(&mut self, source_id: SourceId) {

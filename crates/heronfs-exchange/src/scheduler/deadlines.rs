@@ -1,36 +1,166 @@
-//! Divides a reader's requests among the sources of its loaded chunks, by the deadlines of those chunks.
+//! Gives each block a deadline, which orders the loads, divides the requests among the sources, and
+//! decides whether a block is late.
 //!
-//! A loaded chunk usually has one source. If that one gets too few requests, the read-ahead ends at
-//! its chunk and the link idles, or the consumer gets the whole read-ahead after the last block.
+//! Time is counted in the blocks that have arrived for the stream, so it passes at the link's rate.
+//! A block is due when the memory would otherwise be full, or when the consumer needs it to end with
+//! the link. It is due earlier if its segment's holders need the time for the blocks after it. A segment
+//! with few holders is therefore fetched long before its turn, and one with enough of them is not.
 
+use heronfs_proto::BootTime;
+
+use super::Scheduler;
+use super::blob::Segment;
+use super::budget::MIN_DEEP_HOLDERS;
+use super::fetch::Fetch;
 use super::stream::Stream;
 
-/// A block is due when this fraction of the read-ahead has arrived after its position.
-const READ_AHEAD_FRACTION: f64 = 0.75;
-/// Near the end of a stream, it is due after this fraction of the later blocks.
-const REMAINDER_FRACTION: f64 = 0.6;
-/// A source that needs this share of the link, or more, competes at its plain cost.
-const URGENT_SHARE: f64 = 0.5;
+/// A block is due when this fraction of the stream's memory has arrived after its position.
+const MEMORY_FRACTION: f64 = 0.75;
+/// Unless its segment is short of time, a block is due at this multiple of the delay at which it is
+/// late, so that little of the memory is used.
+const ORDER_DELAY_FACTOR: f64 = 1.5;
+/// Holders idle between loads, and one can fail, so a segment is given this multiple of their time.
+const SEGMENT_TIME_FACTOR: f64 = 1.25;
+/// The bounds on the consumer's time for a block, relative to the link's, and its value until measured.
+const CONSUMER_RATIOS: (f64, f64) = (0.1, 0.4);
+/// A source is expected to carry at most this share of the link.
+const MAX_SOURCE_SHARE: f64 = 0.5;
 
-/// Returns the cost factor, at least 1, of a source that has the unrequested blocks in `words` of the
-/// extent at `fetch_index`. `pending_count` blocks are requested already.
-pub(super) fn get_deadline_factor(
-    stream: &Stream,
-    fetch_index: usize,
-    words: impl Iterator<Item = (u32, u64)>,
-    pending_count: usize,
-) -> f64 {
-    // Time is counted in arrived blocks, so it needs no estimate of a rate.
-    let now = (stream.count_arrived_blocks() + pending_count as u64) as f64;
-    let max_delay = stream.get_allowed_read_ahead() as f64 * READ_AHEAD_FRACTION;
-    let (mut block_count, mut required_share) = (0, 0.0f64);
-    for (word_index, word) in words.filter(|&(_, word)| word != 0) {
-        block_count += word.count_ones();
-        let position =
-            stream.get_block_position(fetch_index, word_index * u64::BITS + word.ilog2());
-        let later_count = stream.block_count.saturating_sub(position) as f64;
-        let deadline = position as f64 + max_delay.min(later_count * REMAINDER_FRACTION);
-        required_share = required_share.max(f64::from(block_count) / (deadline - now).max(1.0));
+/// The deadlines of one stream's blocks.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Deadlines {
+    /// The current time.
+    clock: f64,
+    /// The duration of one unit of it.
+    block_seconds: f64,
+    block_count: f64,
+    chunk_block_count: f64,
+    max_delay: f64,
+    /// The fraction of the link's time for the later blocks that the consumer does not need for them.
+    spare_fraction: f64,
+    /// A block is late at this delay, even if the memory would allow more.
+    late_delay: f64,
+    /// The time that a source needs for a block.
+    source_block_time: f64,
+    /// A source counts as having this many blocks at least, or the last few of a chunk would wait until
+    /// their deadline, with all later ones in memory.
+    min_block_count: f64,
+}
+
+impl Deadlines {
+    fn get_position_deadline(&self, position: u64, max_delay: f64) -> f64 {
+        let later_count = (self.block_count - position as f64).max(0.0);
+        position as f64 + max_delay.min(later_count * self.spare_fraction)
     }
-    (URGENT_SHARE / required_share).max(1.0).powi(2)
+
+    /// Returns the deadline of the block at `index` of `fetch`, which is in `segment`.
+    pub fn get_deadline(&self, fetch: &Fetch, segment: &Segment, index: u32) -> f64 {
+        let max_delay = self.max_delay.min(self.late_delay * ORDER_DELAY_FACTOR);
+        let own_deadline = self.get_position_deadline(fetch.get_position(index), max_delay);
+        own_deadline.min(self.get_segment_deadline(fetch, segment, index))
+    }
+
+    /// Returns when the block at `index` is due for the later ones of `fetch` to be in time.
+    fn get_segment_deadline(&self, fetch: &Fetch, segment: &Segment, index: u32) -> f64 {
+        let later_count = fetch.count_later_pieces(index) as f64 * self.chunk_block_count;
+        let later_time =
+            later_count * segment.block_seconds * SEGMENT_TIME_FACTOR / self.block_seconds;
+        self.get_position_deadline(fetch.get_end_position(), self.max_delay.max(self.late_delay))
+            - later_time
+    }
+
+    /// Returns the time until the block at `index` of `fetch` is late.
+    pub fn get_slack_seconds(&self, fetch: &Fetch, segment: &Segment, index: u32) -> f64 {
+        let latest = Self { spare_fraction: 1.0, ..*self };
+        let own_deadline = latest.get_position_deadline(fetch.get_position(index), self.late_delay);
+        let deadline = own_deadline.min(latest.get_segment_deadline(fetch, segment, index));
+        (deadline - self.clock).max(0.0) * self.block_seconds
+    }
+
+    /// Returns deadlines whose clock is at most `max_lead` before `first_deadline`, and not after it.
+    /// They distinguish the urgent blocks even if all are early, or all are overdue.
+    pub fn align_clock(self, pending_count: usize, first_deadline: f64, max_lead: f64) -> Self {
+        let clock = self.clock + pending_count as f64;
+        Self { clock: clock.max(first_deadline - max_lead).min(first_deadline), ..self }
+    }
+
+    /// Returns the cost factor, at least 1, of a source that has the unrequested blocks in `words` of
+    /// `fetch`. It is 1 if the source needs all the time until their deadlines.
+    pub fn get_cost_factor(
+        &self,
+        fetch: &Fetch,
+        segment: &Segment,
+        words: impl Iterator<Item = (u32, u64)>,
+    ) -> f64 {
+        let (mut block_count, mut utilization) = (0, 0.0f64);
+        for (word_index, word) in words.filter(|&(_, word)| word != 0) {
+            block_count += word.count_ones();
+            let deadline = self.get_deadline(fetch, segment, word_index * u64::BITS + word.ilog2());
+            let time = f64::from(block_count).max(self.min_block_count) * self.source_block_time;
+            utilization = utilization.max(time / (deadline - self.clock).max(1.0));
+        }
+        utilization.recip().max(1.0).powi(2)
+    }
+}
+
+impl Scheduler {
+    pub(super) fn get_deadlines(&self, stream: &Stream) -> Deadlines {
+        let block_seconds = self.get_stream_block_seconds();
+        let (min_ratio, max_ratio) = CONSUMER_RATIOS;
+        let consumer_ratio =
+            stream.get_consume_seconds().map_or(max_ratio, |it| it / block_seconds);
+        let memory_count = self.get_memory_count(stream) as f64;
+        let chunk_block_count = self.chunk_size.block_count();
+        let load_count = f64::from(self.count_load_blocks(chunk_block_count));
+        let holder_block_time = self.window.holders.get_block_seconds() / block_seconds;
+        Deadlines {
+            clock: stream.count_arrived_blocks() as f64,
+            block_seconds,
+            block_count: stream.block_count as f64,
+            chunk_block_count: chunk_block_count.into(),
+            max_delay: memory_count * MEMORY_FRACTION,
+            spare_fraction: 1.0 - consumer_ratio.clamp(min_ratio, max_ratio),
+            late_delay: memory_count.min(self.budget.get_window_count() as f64 + load_count),
+            min_block_count: f64::from(chunk_block_count)
+                * (1.0 - MIN_DEEP_HOLDERS / holder_block_time).max(0.0),
+            source_block_time: holder_block_time.max(MAX_SOURCE_SHARE.recip()),
+        }
+    }
+
+    /// Returns the deadlines by which the sources of `stream` compete for a request.
+    pub(super) fn get_request_deadlines(&self, stream: &Stream) -> Deadlines {
+        let deadlines = self.get_deadlines(stream);
+        let get_first_deadline = |fetch: &Fetch| {
+            let index = fetch.find_first_needed_index()?;
+            Some(deadlines.get_deadline(fetch, self.get_segment(fetch), index))
+        };
+        let first_deadline =
+            stream.fetches.iter().filter_map(get_first_deadline).fold(f64::INFINITY, f64::min);
+        let max_lead = self.budget.get_window_count() as f64 * MEMORY_FRACTION;
+        deadlines.align_clock(self.window_request_count, first_deadline, max_lead)
+    }
+
+    /// Returns the time for one block of the segment of `fetch` if all its responsive holders send.
+    pub(super) fn estimate_segment_block_seconds(&self, now: BootTime, fetch: &Fetch) -> f64 {
+        let typical_seconds = self.window.holders.get_block_seconds();
+        let segment = self.get_segment(fetch);
+        if typical_seconds == 0.0 || segment.holders.is_empty() {
+            return 0.0;
+        }
+        let sources = segment.holder_ids.iter().filter_map(|id| self.sources.get(id));
+        let connect_delay = self.window.get_overdue_age();
+        let rate: f64 = (sources.filter(|source| source.is_responsive(now, connect_delay)))
+            .map(|source| {
+                let chunk_seconds = f64::from(source.status.unwrap_or_default().chunk_micros) / 1e6;
+                let disk_seconds = chunk_seconds / f64::from(self.chunk_size.block_count());
+                self.window
+                    .holders
+                    .get_source_seconds(now, &source.send_rate)
+                    .max(typical_seconds)
+                    .max(disk_seconds)
+                    .recip()
+            })
+            .sum();
+        if rate > 0.0 { rate.recip() } else { typical_seconds }
+    }
 }

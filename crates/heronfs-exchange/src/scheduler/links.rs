@@ -9,10 +9,12 @@ use heronfs_proto::{BlobId, BootTime, CHUNKS_PER_SEGMENT, SegmentId};
 use rand::seq::SliceRandom;
 
 use super::blob::{Link, Load};
+use super::budget::MAX_HORIZON_SEGMENTS;
+use super::fetch::Fetch;
 use super::source::{Source, SourceId};
 use super::stream::StreamId;
 use super::{Output, Scheduler};
-use crate::block_set::iter_indexes;
+use crate::block::BlockId;
 use crate::subscription::get_subscribed_words;
 
 /// A short read dials one holder, because a handshake costs more than its blocks. It dials one more
@@ -76,12 +78,12 @@ impl Scheduler {
             }
         }
         let reads_segment = |(id, stream): (&StreamId, &super::Stream)| {
-            stream.fetches.iter().any(|fetch| fetch.extent.segment_id == segment_id).then_some(*id)
+            stream.fetches.iter().any(|fetch| fetch.segment_id == segment_id).then_some(*id)
         };
         for stream_id in self.streams.iter().filter_map(reads_segment).collect::<Vec<_>>() {
-            self.maintain_links(now, stream_id);
+            self.maintain_links(now, stream_id, |fetch| fetch.segment_id == segment_id);
         }
-        self.assign_work(now);
+        self.schedule_all_loads(now);
     }
 
     /// Adds the readers that a holder referred, or one that dialed this reader if `is_inbound`.
@@ -100,16 +102,16 @@ impl Scheduler {
             if is_linked || blob.subscribed_position.is_none() {
                 continue;
             }
-            let linked = blob.links.iter().filter(|(id, _)| !self.sources[id].is_holder());
             let limit = match (is_inbound, self.is_other_zone(&zone)) {
                 (false, _) => MAX_REFERRED_READERS,
                 (true, true) => MAX_LINKED_READERS,
                 (true, false) => MAX_LINKED_ZONE_READERS,
             };
-            if linked.clone().count() >= limit {
-                let unused =
-                    linked.filter(|(_, link)| now - link.useful_at > UNUSED_READER_TIMEOUT);
-                let Some((&unused_id, _)) = unused.min_by_key(|(_, link)| link.useful_at) else {
+            if blob.reader_ids.len() >= limit {
+                let unused = blob
+                    .iter_reader_links()
+                    .filter(|(_, link)| now - link.useful_at > UNUSED_READER_TIMEOUT);
+                let Some((unused_id, _)) = unused.min_by_key(|(_, link)| link.useful_at) else {
                     return;
                 };
                 self.remove_link(blob_id, unused_id);
@@ -117,8 +119,9 @@ impl Scheduler {
             if let Some(source_id) = self.find_or_dial_source(now, target, &zone) {
                 let blob = self.blobs.get_mut(&blob_id).expect("the blob was found above");
                 blob.links.insert(source_id, Link { is_cache, ..Link::new(now) });
+                blob.reader_ids.insert(source_id);
                 self.cache.set_reduced(false);
-                self.join_swarm(blob_id);
+                self.join_swarm(now, blob_id);
             }
         }
     }
@@ -133,7 +136,7 @@ impl Scheduler {
     /// Records that part of a block has arrived from a source, which is therefore only slow.
     pub fn handle_partial_block(&mut self, now: BootTime, source_id: SourceId) {
         if let Some(source) = self.sources.get_mut(&source_id) {
-            source.heard_at = now;
+            source.mark_heard(now);
         }
     }
 
@@ -142,13 +145,13 @@ impl Scheduler {
         if let Some(source) = self.sources.get_mut(&source_id) {
             source.mark_connected(now);
             source.is_local = is_local;
-            self.assign_work(now);
+            self.schedule_all_loads(now);
         }
     }
 
     pub fn handle_disconnected(&mut self, now: BootTime, source_id: SourceId) {
         self.fail_source(now, source_id);
-        self.assign_work(now);
+        self.schedule_all_loads(now);
     }
 
     /// Returns the streams that read a blob which is linked to the holder `source_id`.
@@ -158,34 +161,45 @@ impl Scheduler {
         }
         let is_linked = |blob_id| self.blobs[&blob_id].links.contains_key(&source_id);
         (self.streams.iter())
-            .filter(|(_, stream)| {
-                stream.fetches.iter().any(|fetch| is_linked(fetch.extent.segment_id.blob_id))
-            })
+            .filter(|(_, stream)| stream.fetches.iter().any(|fetch| is_linked(fetch.blob_id)))
             .map(|(&stream_id, _)| stream_id)
             .collect()
     }
 
-    /// Looks up and dials the holders of a stream's segments, and informs its swarm.
-    pub(super) fn maintain_links(&mut self, now: BootTime, stream_id: StreamId) {
+    /// Looks up and dials the holders of the selected fetches within a stream's horizon, and informs
+    /// their swarms.
+    pub(super) fn maintain_links(
+        &mut self,
+        now: BootTime,
+        stream_id: StreamId,
+        is_selected: impl Fn(&Fetch) -> bool,
+    ) {
         let stream = &self.streams[&stream_id];
         let (is_long, dial_delay) = (stream.is_long, SHORT_READ_DELAY.max(self.hedge_delay));
         let is_overloaded = dial_delay > SHORT_READ_DELAY;
-        let initial_count = 1 + usize::from(
-            !is_overloaded && stream.count_needed_blocks() >= MIN_TWO_HOLDER_BLOCKS,
-        );
-        let fetches: Vec<_> = (stream.fetches.iter())
-            .map(|it| {
-                (it.extent.segment_id, it.pushed_at, iter_indexes(it.needed.iter_words()).next())
-            })
-            .collect();
-        let mut previous_blob_id = None;
-        for (index, (segment_id, pushed_at, first_index)) in fetches.into_iter().enumerate() {
-            let (blob_id, Some(first_index)) = (segment_id.blob_id, first_index) else { continue };
-            let has_live_holder = self.has_live_holder(now, blob_id, first_index);
-            let segment = &self.blobs[&blob_id].segments[&segment_id.index];
+        let initial_count =
+            1 + usize::from(!is_overloaded && stream.needed_count >= MIN_TWO_HOLDER_BLOCKS);
+        let horizon_end = self.get_horizon_end(stream);
+        let fetches = stream.fetches.iter().enumerate().filter(|(_, fetch)| is_selected(fetch));
+        let firsts = Vec::from_iter(fetches.filter_map(|(fetch_index, fetch)| {
+            let is_near = |index: &u32| {
+                fetch_index < MAX_HORIZON_SEGMENTS && fetch.get_position(*index) < horizon_end
+            };
+            let index = (fetch.find_first_needed_index())
+                .or_else(|| fetch.find_first_missing_index().filter(is_near))?;
+            Some((fetch_index, index))
+        }));
+        let awaited_id = firsts.first().and_then(|_| stream.find_first_needed_block());
+        let mut blob_ids = BTreeSet::new();
+        for (fetch_index, index) in firsts {
+            let fetch = &self.streams[&stream_id].fetches[fetch_index];
+            let Fetch { blob_id, segment_id, pushed_at, .. } = *fetch;
+            let has_live_holder = self.has_live_holder(now, blob_id, index);
+            let segment = self.get_segment(fetch);
             // The times are those of this read, so other reads of the segment cannot postpone them.
             let age = now - segment.located_at.max(pushed_at);
-            let stall_time = match index == 0 || segment.holders.is_empty() {
+            let is_awaited = awaited_id == Some(BlockId { blob_id, index });
+            let stall_time = match is_awaited || segment.holders.is_empty() {
                 true => now - segment.progress_at.max(pushed_at),
                 false => Duration::ZERO,
             };
@@ -197,19 +211,33 @@ impl Scheduler {
                 }
                 (false, false) => initial_count + age.div_duration_f64(dial_delay) as usize,
             };
-            self.dial_holders(now, segment_id, first_index, holder_count);
-            if is_long && previous_blob_id.replace(blob_id) != Some(blob_id) {
-                self.update_position(blob_id, first_index);
-                self.join_swarm(blob_id);
-            }
+            self.dial_holders(now, segment_id, index, holder_count);
+            self.update_fetch(now, stream_id, fetch_index);
+            blob_ids.extend(is_long.then_some(blob_id));
         }
+        for blob_id in blob_ids {
+            self.update_position(blob_id);
+            self.join_swarm(now, blob_id);
+        }
+    }
+
+    /// Records that a fetch has started, and the rate of its segment's holders.
+    fn update_fetch(&mut self, now: BootTime, stream_id: StreamId, fetch_index: usize) {
+        let fetch = &self.streams[&stream_id].fetches[fetch_index];
+        let block_seconds = self.estimate_segment_block_seconds(now, fetch);
+        let stream = self.streams.get_mut(&stream_id).expect("the caller found the stream");
+        let fetch = &mut stream.fetches[fetch_index];
+        fetch.is_started = true;
+        let blob = self.blobs.get_mut(&fetch.blob_id).expect("a fetch keeps its blob");
+        let segment = blob.segments.get_mut(&fetch.segment_id.index).expect("a fetch keeps it");
+        segment.block_seconds = block_seconds;
     }
 
     /// Returns whether a holder that stores the block at `index` seems to be running.
     fn has_live_holder(&self, now: BootTime, blob_id: BlobId, index: u32) -> bool {
         let blob = &self.blobs[&blob_id];
-        let mut holder_ids = blob.links.iter().filter(|(_, link)| link.stored.contains(index));
-        holder_ids.any(|(&source_id, _)| {
+        let links = blob.iter_links(self.chunk_size, index);
+        links.filter(|(_, link)| link.stored.contains(index)).any(|(source_id, _)| {
             let source = &self.sources[&source_id];
             let mut loads = blob.loads.iter().filter(|load| load.source_id == source_id);
             let is_unanswered = |load: &Load| {
@@ -260,26 +288,16 @@ impl Scheduler {
         let blob = &self.blobs[&segment_id.blob_id];
         let segment = &blob.segments[&segment_id.index];
         let get_source_id = |holder: &Holder| self.source_ids.get(&holder.contact.into());
-        let is_unlinked =
-            |holder: &&Holder| get_source_id(holder).is_none_or(|id| !blob.links.contains_key(id));
-        let unlinked: Vec<_> = segment.holders.iter().filter(is_unlinked).cloned().collect();
-        for holder in unlinked {
-            let links = self.blobs[&segment_id.blob_id].links.values();
-            if links.filter(|link| link.stored.contains(block_index)).count() < holder_count
+        let is_linked = |id| segment.holder_ids.contains(id) && blob.links.contains_key(id);
+        let unlinked =
+            segment.holders.iter().filter(|it| !get_source_id(it).is_some_and(is_linked));
+        for holder in Vec::from_iter(unlinked.cloned()) {
+            let links = self.blobs[&segment_id.blob_id].iter_links(self.chunk_size, block_index);
+            if links.filter(|(_, link)| link.stored.contains(block_index)).count() < holder_count
                 && let Some(source_id) =
                     self.find_or_dial_source(now, holder.contact.into(), &holder.zone)
             {
-                // The holder may have other segments of the blob, whose lookups are not repeated.
-                let segments = self.blobs[&segment_id.blob_id].segments.iter();
-                let held: Vec<_> = segments
-                    .flat_map(|(&index, segment)| {
-                        segment.holders.iter().map(move |other| (index, other.clone()))
-                    })
-                    .filter(|(_, other)| other.contact == holder.contact)
-                    .collect();
-                for (index, other) in held {
-                    self.link_holder(now, source_id, SegmentId { index, ..segment_id }, &other);
-                }
+                self.link_holder(now, source_id, segment_id, &holder);
             }
         }
     }
@@ -292,6 +310,9 @@ impl Scheduler {
         holder: &Holder,
     ) {
         let blob = self.blobs.get_mut(&segment_id.blob_id).expect("the caller found the blob");
+        let segment = blob.segments.get_mut(&segment_id.index).expect("the caller found it");
+        segment.holder_ids.retain(|id| *id != source_id && self.sources.contains_key(id));
+        segment.holder_ids.push(source_id);
         let link = blob.links.entry(source_id).or_insert_with(|| Link::new(now));
         let chunk_blocks = self.chunk_size.block_count();
         for bit in 0..CHUNKS_PER_SEGMENT {
@@ -324,17 +345,18 @@ impl Scheduler {
         Some(source_id)
     }
 
-    /// Moves the range of blocks that sharing readers advertise, once `first_index` has moved enough.
-    fn update_position(&mut self, blob_id: BlobId, first_index: u32) {
+    /// Moves the range of blocks that sharing readers advertise, once the first needed one has moved enough.
+    fn update_position(&mut self, blob_id: BlobId) {
         // Several streams may read one blob; the subscription follows the earliest.
         let fetches = self
             .streams
             .values()
             .filter(|stream| stream.is_long)
             .flat_map(|stream| &stream.fetches);
-        let position = (fetches.filter(|fetch| fetch.extent.segment_id.blob_id == blob_id))
-            .filter_map(|fetch| iter_indexes(fetch.needed.iter_words()).next())
-            .fold(first_index, u32::min);
+        let position = (fetches.filter(|fetch| fetch.blob_id == blob_id))
+            .filter_map(Fetch::find_first_needed_index)
+            .min();
+        let Some(position) = position else { return };
         let blob = self.blobs.get_mut(&blob_id).expect("a fetch keeps its blob");
         if blob
             .subscribed_position
@@ -358,7 +380,7 @@ impl Scheduler {
 
     /// Introduces this reader on each link that is new. The driver holds the messages until the
     /// connection is established.
-    fn join_swarm(&mut self, blob_id: BlobId) {
+    fn join_swarm(&mut self, now: BootTime, blob_id: BlobId) {
         let blob = self.blobs.get_mut(&blob_id).expect("the caller found the blob");
         let Some(position) = blob.subscribed_position else { return };
         let new_ids: Vec<_> = (blob.links.iter_mut())
@@ -367,7 +389,10 @@ impl Scheduler {
         for source_id in new_ids {
             let reader = self.local_reader.clone();
             self.send_message(source_id, blob_id, ReaderMessage::Join { blob_id, reader });
-            if !self.sources[&source_id].is_holder() {
+            let source = self.sources.get_mut(&source_id).expect("a link has a source");
+            if source.is_holder() {
+                source.asked_at.get_or_insert(now);
+            } else {
                 self.send_message(
                     source_id,
                     blob_id,
@@ -378,7 +403,7 @@ impl Scheduler {
     }
 
     fn remove_link(&mut self, blob_id: BlobId, source_id: SourceId) {
-        if self.blobs.get_mut(&blob_id).and_then(|blob| blob.links.remove(&source_id)).is_some() {
+        if self.blobs.get_mut(&blob_id).is_some_and(|blob| blob.remove_link(source_id)) {
             self.outputs.push_back(Output::Send(source_id, ReaderMessage::Close(blob_id)));
             self.end_loads(blob_id, |_, load| load.source_id == source_id);
         }
@@ -394,7 +419,7 @@ impl Scheduler {
         let source = self.sources.remove(&source_id)?;
         self.source_ids.remove(&source.target);
         for blob in self.blobs.values_mut() {
-            blob.links.remove(&source_id);
+            blob.remove_link(source_id);
         }
         for blob_id in self.loading_blob_ids.clone() {
             self.end_loads(blob_id, |_, load| load.source_id == source_id);
@@ -417,7 +442,7 @@ impl Scheduler {
         let segment_timeout = get_timeout(self.has_excess_state());
         let streams = self.streams.values().chain(self.idle_streams.values());
         for fetch in streams.flat_map(|stream| &stream.fetches) {
-            let SegmentId { blob_id, index } = fetch.extent.segment_id;
+            let (blob_id, index) = (fetch.blob_id, fetch.segment_id.index);
             let blob = self.blobs.get_mut(&blob_id).expect("a fetch keeps its blob");
             blob.segments.get_mut(&index).expect("a fetch keeps its segment").used_at = now;
         }

@@ -10,15 +10,13 @@ use heronfs_proto::{BlobId, BootTime};
 
 use super::Scheduler;
 use super::blob::{Blob, Load};
+use super::budget::MIN_ASSIGNED_BLOCKS;
 use super::source::SourceId;
-use super::stream::StreamId;
+use super::stream::{Stream, StreamId};
 use super::striping::STRIPE_BLOCKS;
 use crate::block::{BlockId, to_saturated_micros};
 use crate::block_set::{BlockSet, get_range_word};
 
-/// This many blocks of a blob are assigned at a time. More would be assigned with older knowledge
-/// of the holders' queues. Fewer leave too few connections where one cannot fill the link.
-pub(super) const MAX_ASSIGNED_BLOCKS: u32 = 512;
 /// A holder gets no further load of a blob while this many blocks of it wait for its disk.
 const MAX_PENDING_BLOCKS: usize = 48;
 /// The blocks of a load up to this length are requested without waiting for its reply.
@@ -39,84 +37,171 @@ pub(super) const MIN_SHARING_READERS: usize = 3;
 /// A holder whose memory is full gets no load for this long.
 const REFUSAL_DELAY: Duration = Duration::from_millis(200);
 
+/// The blocks of a fetch that are next to get a load.
+struct NextLoad {
+    deadline: f64,
+    fetch_index: usize,
+    blocks: Range<u32>,
+    is_admitted: bool,
+}
+
+enum LoadOutcome {
+    Started,
+    /// The blocks need no holder, or have none. Later ones may.
+    Skipped,
+    /// The blocks wait for a holder, and so do the later ones of their segment.
+    Blocked,
+}
+
 impl Scheduler {
-    /// Assigns the next chunks of every stream.
-    pub(super) fn assign_loads(&mut self, now: BootTime) {
-        for stream_id in Vec::from_iter(self.streams.keys().copied()) {
-            self.assign_stream_loads(now, stream_id);
-        }
-    }
-
-    /// Assigns the next chunks of the streams that read `blob_id`.
-    pub(super) fn assign_blob_loads(&mut self, now: BootTime, blob_id: BlobId) {
-        let Some(Blob { stream_ids, .. }) = self.blobs.get_mut(&blob_id) else { return };
-        // Random reads close thousands of streams between two expiries of unused state.
-        stream_ids.retain(|id| self.streams.contains_key(id) || self.idle_streams.contains_key(id));
-        for stream_id in stream_ids.clone() {
-            self.assign_stream_loads(now, stream_id);
-        }
-    }
-
+    /// Assigns the next chunks of a stream, the earliest deadline first. It admits those beyond the
+    /// window only while the loads within it cannot fill the link.
     pub(super) fn assign_stream_loads(&mut self, now: BootTime, stream_id: StreamId) {
-        let fetch_count = self.streams.get(&stream_id).map_or(0, |stream| stream.fetches.len());
-        for fetch_index in 0..fetch_count {
-            let mut start = 0;
-            while let Some((blob_id, blocks)) = self.find_next_load(stream_id, fetch_index, start) {
-                let blob = &self.blobs[&blob_id];
-                // A chunk that is skipped takes the smaller ones of its word with it. Otherwise each
-                // message would cost a choice for each of up to 1,024 chunks.
-                let is_small = self.chunk_size.block_count() < u64::BITS;
-                start = if is_small { blocks.end.next_multiple_of(u64::BITS) } else { blocks.end };
-                let Some((mut source_id, _)) = self.choose_holder(now, blob, &blocks) else {
-                    continue;
-                };
-                if self.sources[&source_id].is_other_zone {
-                    source_id = self.find_fast_zone_cache(now, blob, &blocks).unwrap_or(source_id);
-                }
-                if self.sources[&source_id].is_other_zone
-                    && self.get_zone_word(now, blob, blocks.start / u64::BITS) != 0
-                    && self.is_shared(blob, &blocks, 1)
-                {
-                    continue;
-                }
-                let is_shared = self.is_shared(blob, &blocks, MIN_SHARING_READERS);
-                let can_load = self.can_load_now(blob, source_id, &blocks);
-                if can_load && (!is_shared || self.is_holder_idle(source_id)) {
-                    start = blocks.end;
-                    self.start_load(now, source_id, blob_id, blocks);
-                } else if !is_shared {
-                    break;
-                }
+        let Some(stream) = self.streams.get(&stream_id) else { return };
+        let (deadlines, horizon_end) = (self.get_deadlines(stream), self.get_horizon_end(stream));
+        let (mut assigned_count, mut shared_count) = (self.count_assigned_blocks(now, stream), 0);
+        let find_next_load = |this: &Self, fetch_index: usize, start: u32| {
+            let fetch = &this.streams[&stream_id].fetches[fetch_index];
+            let assigned = &this.blobs[&fetch.blob_id].assigned;
+            let needed = fetch.find_unassigned_blocks(assigned, start, this.chunk_size);
+            let is_admitted = needed.is_some();
+            let is_near = |blocks: &Range<u32>| {
+                fetch.is_started && fetch.get_position(blocks.start) < horizon_end
+            };
+            let blocks = needed.or_else(|| fetch.find_unadmitted_blocks().filter(is_near))?;
+            let deadline = deadlines.get_deadline(fetch, this.get_segment(fetch), blocks.start);
+            Some(NextLoad { deadline, fetch_index, blocks, is_admitted })
+        };
+        let mut queue =
+            Vec::from_iter((0..stream.fetches.len()).filter_map(|it| find_next_load(self, it, 0)));
+        while let Some(index) =
+            (0..queue.len()).min_by(|&a, &b| queue[a].deadline.total_cmp(&queue[b].deadline))
+        {
+            let NextLoad { fetch_index, blocks, is_admitted, .. } = queue.swap_remove(index);
+            let stream = &self.streams[&stream_id];
+            let blob_id = stream.fetches[fetch_index].blob_id;
+            let max_count = self.get_max_assigned_count(&self.blobs[&blob_id]);
+            if assigned_count >= max_count {
+                return;
             }
+            let start = if is_admitted {
+                let blocks = self.get_load_range(stream, fetch_index, blocks);
+                match self.try_load(now, blob_id, blocks.clone()) {
+                    LoadOutcome::Started => {
+                        assigned_count += blocks.len() as u32;
+                        blocks.end
+                    }
+                    LoadOutcome::Blocked => continue,
+                    // A chunk that is skipped takes the smaller ones of its word with it. Otherwise
+                    // each message would cost a choice for each of up to 1,024 chunks.
+                    LoadOutcome::Skipped => {
+                        let is_small = self.chunk_size.block_count() < u64::BITS;
+                        let end = if is_small {
+                            blocks.end.next_multiple_of(u64::BITS)
+                        } else {
+                            blocks.end
+                        };
+                        let needed = &self.streams[&stream_id].fetches[fetch_index].needed;
+                        shared_count += needed.count_range(&(blocks.start..end));
+                        end
+                    }
+                }
+            } else if assigned_count + shared_count < max_count && self.can_read_deep(now, stream) {
+                self.admit_blocks(stream_id, fetch_index, blocks.clone());
+                blocks.start
+            } else {
+                continue;
+            };
+            queue.extend(find_next_load(self, fetch_index, start));
         }
     }
 
-    /// Returns the next blocks of an extent to assign, from `start`, if its stream may have more.
-    fn find_next_load(
-        &self,
-        stream_id: StreamId,
-        fetch_index: usize,
-        start: u32,
-    ) -> Option<(BlobId, Range<u32>)> {
-        let stream = &self.streams[&stream_id];
-        let fetch = &stream.fetches[fetch_index];
-        let blob_id = fetch.extent.segment_id.blob_id;
-        let assigned = &self.blobs[&blob_id].assigned;
-        let mut blocks = fetch.find_unassigned_blocks(assigned, start, self.chunk_size)?;
-        let mut max_assigned_count = MAX_ASSIGNED_BLOCKS;
-        if self.is_striped(&self.blobs[&blob_id]) {
-            blocks.end = blocks.end.min((blocks.start + 1).next_multiple_of(STRIPE_BLOCKS));
-            max_assigned_count = self.window.block_count() as u32;
-        } else if stream.is_long
-            && stream.get_block_position(fetch_index, blocks.start) < DIVIDED_START_BLOCKS
-        {
-            blocks.end =
-                blocks.end.min((blocks.start + 1).next_multiple_of(MAX_PIPELINED_BLOCKS as u32));
-        } else if stream.is_sequential(self.chunk_size) {
-            blocks.end = fetch.extend_to_chunk_end(blocks.end, self.chunk_size);
+    /// Returns the number of needed blocks of `stream` that have a load at a responsive source.
+    pub(super) fn count_assigned_blocks(&self, now: BootTime, stream: &Stream) -> u32 {
+        let max_delay = self.window.get_overdue_age();
+        let (mut blob_id, mut assigned, mut count) = (None, BlockSet::default(), 0);
+        for fetch in stream.fetches.iter().filter(|fetch| !fetch.needed.is_empty()) {
+            if blob_id.replace(fetch.blob_id) != Some(fetch.blob_id) {
+                assigned = BlockSet::default();
+                (self.blobs[&fetch.blob_id].loads.iter())
+                    .filter(|load| self.sources[&load.source_id].is_responsive(now, max_delay))
+                    .for_each(|load| assigned.set_range(load.blocks.clone(), true));
+            }
+            let words = fetch.needed.iter_words();
+            count += words
+                .map(|(index, word)| (word & assigned.get_word(index)).count_ones())
+                .sum::<u32>();
         }
-        (stream.count_assigned_blocks(&self.blobs) < max_assigned_count)
-            .then_some((blob_id, blocks))
+        count
+    }
+
+    /// Returns the number of a stream's blocks that may have loads, if the next is one of `blob`.
+    fn get_max_assigned_count(&self, blob: &Blob) -> u32 {
+        match self.is_striped(blob) {
+            true => self.count_load_blocks(STRIPE_BLOCKS).max(self.window.block_count() as u32),
+            false => self
+                .count_load_blocks(self.chunk_size.block_count().max(MAX_PIPELINED_BLOCKS as u32))
+                .max(MIN_ASSIGNED_BLOCKS),
+        }
+    }
+
+    /// Returns the range to load for the unassigned `blocks` of a fetch.
+    fn get_load_range(
+        &self,
+        stream: &Stream,
+        fetch_index: usize,
+        blocks: Range<u32>,
+    ) -> Range<u32> {
+        let fetch = &stream.fetches[fetch_index];
+        let divide = |length: u32| blocks.end.min((blocks.start + 1).next_multiple_of(length));
+        let end = if self.is_striped(&self.blobs[&fetch.blob_id]) {
+            divide(STRIPE_BLOCKS)
+        } else if stream.is_long && fetch.get_position(blocks.start) < DIVIDED_START_BLOCKS {
+            divide(MAX_PIPELINED_BLOCKS as u32)
+        } else if stream.is_sequential(self.chunk_size) {
+            fetch.extend_to_piece_end(blocks.end)
+        } else {
+            blocks.end
+        };
+        blocks.start..end
+    }
+
+    /// Starts a load of `blocks` at their cheapest holder, unless that is busy or readers have them.
+    fn try_load(&mut self, now: BootTime, blob_id: BlobId, blocks: Range<u32>) -> LoadOutcome {
+        let blob = &self.blobs[&blob_id];
+        let Some((mut source_id, _)) = self.choose_holder(now, blob, &blocks) else {
+            let mut links = blob.iter_links(self.chunk_size, blocks.start);
+            let is_connected = links.any(|(id, _)| self.sources[&id].is_connected);
+            return if is_connected { LoadOutcome::Skipped } else { LoadOutcome::Blocked };
+        };
+        if self.sources[&source_id].is_other_zone {
+            source_id = self.find_fast_zone_cache(now, blob, &blocks).unwrap_or(source_id);
+        }
+        if self.sources[&source_id].is_other_zone
+            && self.get_zone_word(now, blob, blocks.start / u64::BITS) != 0
+            && self.is_shared(blob, &blocks, 1)
+        {
+            return LoadOutcome::Skipped;
+        }
+        let is_shared = self.is_shared(blob, &blocks, MIN_SHARING_READERS);
+        if self.can_load_now(blob, source_id, &blocks)
+            && !self.has_backlog(now, blob, source_id)
+            && (!is_shared || self.is_holder_idle(source_id))
+        {
+            self.start_load(now, source_id, blob_id, blocks);
+            return LoadOutcome::Started;
+        }
+        if is_shared { LoadOutcome::Skipped } else { LoadOutcome::Blocked }
+    }
+
+    /// Returns whether a holder has blocks to send for longer than its disk needs for another load.
+    fn has_backlog(&self, now: BootTime, blob: &Blob, source_id: SourceId) -> bool {
+        let source = &self.sources[&source_id];
+        let loads = blob.loads.iter().filter(|load| load.source_id == source_id);
+        let block_count: u32 = loads.map(|load| blob.assigned.count_range(&load.blocks)).sum();
+        let block_seconds = self.window.holders.get_source_seconds(now, &source.send_rate);
+        let delay = source.get_disk_delay() + self.window.get_overdue_age();
+        f64::from(block_count) * block_seconds > delay.as_secs_f64()
     }
 
     /// A holder gets one disk read of a blob at a time. The next is assigned when that has ended,
@@ -146,8 +231,8 @@ impl Scheduler {
     pub(super) fn get_shared_word(&self, blob: &Blob, word_index: u32, min_count: usize) -> u64 {
         // The word at index `n` has the blocks of more than `n` readers.
         let mut words = [0; MIN_SHARING_READERS];
-        for (source_id, link) in &blob.links {
-            let source = &self.sources[source_id];
+        for (source_id, link) in blob.iter_reader_links() {
+            let source = &self.sources[&source_id];
             if !source.has_fixed_bandwidth() && !source.is_late() {
                 let mut carry =
                     link.available.get_word(word_index) & !link.stored.get_word(word_index);
@@ -179,44 +264,50 @@ impl Scheduler {
     ) -> Option<(SourceId, f64)> {
         #[cfg(test)]
         super::tests::stalls::CHOICE_COUNT.with(|count| count.update(|count| count + 1));
-        let block_seconds = self.window.get_block_seconds();
-        let max_zone_seconds = self.estimate_slack_seconds(blob, blocks) * ZONE_SLACK_FRACTION;
-        let candidates = blob.links.iter().filter_map(|(&source_id, link)| {
-            let source = &self.sources[&source_id];
-            let loads = blob.loads.iter().filter(|load| load.source_id == source_id);
-            if !source.is_connected
+        let block_seconds =
+            self.window.get_block_seconds().max(self.window.holders.get_send_seconds());
+        let max_zone_seconds = match self.zone.is_empty() {
+            true => 0.0,
+            false => self.estimate_slack_seconds(blob, blocks) * ZONE_SLACK_FRACTION,
+        };
+        let candidates =
+            blob.iter_links(self.chunk_size, blocks.start).filter_map(|(source_id, link)| {
+                let source = &self.sources[&source_id];
+                let loads = blob.loads.iter().filter(|load| load.source_id == source_id);
+                if !source.is_connected
                 || now < source.refuses_loads_until
                 || !link.stored.contains(blocks.start)
                 || loads.clone().any(|load| load.blocks.contains(&blocks.start))
                 // One cache's disk may be slower than the link, so its cost never makes a chunk wait.
                 || (!source.is_holder() && !self.can_load_now(blob, source_id, blocks))
-            {
-                return None;
-            }
-            let status = source.status.unwrap_or_default();
-            let queue_seconds = f64::from(status.queue_micros) / 1e6;
-            let disk_seconds = if link.available.contains(blocks.start) {
-                0.0
-            } else if link.buffered.contains(blocks.start) {
-                queue_seconds / 2.0
-            } else {
-                (queue_seconds + self.estimate_read_seconds(source_id, blocks)) * DISK_TIME_WEIGHT
-            };
-            let own_count: u32 =
-                loads.clone().map(|it| blob.assigned.count_range(&it.blocks)).sum();
-            let lateness = loads.filter(|load| !load.is_loaded).map(|load| now - load.ready_at);
-            let silence = lateness.fold(source.get_silence(now), Duration::max);
-            let network_seconds = if source.is_local {
-                0.0
-            } else {
-                f64::from(status.reserved_count) * block_seconds / 2.0
-                    + self.estimate_transfer_seconds(now, source_id, blocks.len() as u32) / 2.0
-                        * (1.0 + self.count_queued_stripes(blob, source_id))
-                    + f64::from(own_count) * source.block_seconds * OWN_BACKLOG_WEIGHT
-                    + (self.get_zone_cost(source) * 2.0).min(max_zone_seconds)
-            };
-            Some((source_id, disk_seconds + network_seconds + silence.as_secs_f64()))
-        });
+                {
+                    return None;
+                }
+                let status = source.status.unwrap_or_default();
+                let queue_seconds = f64::from(status.queue_micros) / 1e6;
+                let disk_seconds = if link.available.contains(blocks.start) {
+                    0.0
+                } else if link.buffered.contains(blocks.start) {
+                    queue_seconds / 2.0
+                } else {
+                    (queue_seconds + self.estimate_read_seconds(source_id, blocks))
+                        * DISK_TIME_WEIGHT
+                };
+                let own_count: u32 =
+                    loads.clone().map(|it| blob.assigned.count_range(&it.blocks)).sum();
+                let lateness = loads.filter(|load| !load.is_loaded).map(|load| now - load.ready_at);
+                let silence = lateness.fold(source.get_silence(now), Duration::max);
+                let network_seconds = if source.is_local {
+                    0.0
+                } else {
+                    f64::from(status.reserved_count) * block_seconds / 2.0
+                        + self.estimate_transfer_seconds(now, source_id, blocks.len() as u32) / 2.0
+                            * (1.0 + self.count_queued_stripes(blob, source_id))
+                        + f64::from(own_count) * source.block_seconds * OWN_BACKLOG_WEIGHT
+                        + (self.get_zone_cost(source) * 2.0).min(max_zone_seconds)
+                };
+                Some((source_id, disk_seconds + network_seconds + silence.as_secs_f64()))
+            });
         candidates.min_by(|left, right| left.1.total_cmp(&right.1))
     }
 
@@ -236,8 +327,10 @@ impl Scheduler {
     ) -> f64 {
         let latency_seconds = self.sources[&id].estimate_latency_seconds(now);
         let round_count = (f64::from(block_count) / self.window.block_count() as f64).max(1.0);
-        (latency_seconds * round_count)
-            .max(f64::from(block_count) * self.window.get_block_seconds())
+        let send_seconds =
+            self.window.holders.get_source_seconds(now, &self.sources[&id].send_rate);
+        let block_seconds = send_seconds.max(self.window.get_block_seconds());
+        (latency_seconds * round_count).max(f64::from(block_count) * block_seconds)
     }
 
     /// Returns the time for which the loaded blocks of responsive holders fill the link.
@@ -271,7 +364,11 @@ impl Scheduler {
             link.available.set_range(blocks.clone(), true);
         }
         let (unreceived_count, mut ready_at) = (blocks.len() as u32, now);
-        if let Some(status) = &mut self.sources.get_mut(&id).expect("a link has a source").status {
+        let source = self.sources.get_mut(&id).expect("a link has a source");
+        if source.is_holder() {
+            source.asked_at.get_or_insert(now);
+        }
+        if let Some(status) = &mut source.status {
             status.reserved_count = status.reserved_count.saturating_add(unreceived_count);
             ready_at += self.window.typical_latency() / 2;
         }
@@ -295,22 +392,24 @@ impl Scheduler {
     /// Ends the loads that are stranded or that no stream needs, and gives a second holder to those that are late.
     pub(super) fn maintain_loads(&mut self, now: BootTime) {
         for blob_id in Vec::from_iter(self.loading_blob_ids.iter().copied()) {
-            let Some(blob) = self.blobs.get_mut(&blob_id).filter(|it| !it.loads.is_empty()) else {
+            let Some(blob) = self.blobs.get(&blob_id).filter(|it| !it.loads.is_empty()) else {
                 self.loading_blob_ids.remove(&blob_id);
                 continue;
             };
-            let streams = (blob.stream_ids.iter())
-                .filter_map(|id| self.streams.get(id).or_else(|| self.idle_streams.get(id)));
-            let fetches: Vec<_> = streams.flat_map(|stream| stream.iter_fetches(blob_id)).collect();
-            for (index, word) in Vec::from_iter(blob.assigned.iter_words()) {
-                let unreceived = fetches.iter().map(|fetch| fetch.get_unreceived_word(index));
-                blob.assigned.set_word(index, word & unreceived.fold(0, |all, word| all | word));
+            let (mut assigned, mut needed) = (BlockSet::default(), BlockSet::default());
+            for fetch in self.iter_blob_fetches(blob_id) {
+                for (index, word) in blob.assigned.iter_words() {
+                    assigned.add_word(index, word & fetch.get_unreceived_word(index));
+                    needed.add_word(index, word & fetch.needed.get_word(index));
+                }
             }
+            self.blobs.get_mut(&blob_id).expect("the blob was found above").assigned = assigned;
             let stranded = self.list_stranded_loads(now, &self.blobs[&blob_id]);
             self.end_loads(blob_id, |blob, load| {
                 blob.assigned.count_range(&load.blocks) == 0 || stranded.contains(load)
             });
-            self.hedge_blob_loads(now, blob_id);
+            needed.intersect(&self.blobs[&blob_id].assigned);
+            self.repeat_late_loads(now, blob_id, needed);
         }
     }
 
@@ -341,6 +440,14 @@ impl Scheduler {
             }
             BufferState::Loaded { .. } => {
                 blob.has_loaded_buffer = true;
+                if blob.is_cold
+                    && let Some(status) = self.sources[&source_id].status
+                {
+                    let chunk_seconds = f64::from(status.chunk_micros) / 1e6;
+                    self.window
+                        .holders
+                        .record_disk_time(chunk_seconds / f64::from(self.chunk_size.block_count()));
+                }
                 self.complete_loads(now, source_id, blob_id, &blocks);
             }
             BufferState::Evicted => {}

@@ -2,18 +2,19 @@
 
 mod assignment;
 mod blob;
+mod budget;
 mod cache_disks;
 mod deadlines;
-mod endgame;
-mod hedging;
+mod fetch;
+mod holder_rate;
+mod late_blocks;
 mod links;
-mod load_hedging;
+mod liveness;
 mod loads;
 mod rate_floor;
 mod read_ahead;
 mod replies;
 mod source;
-mod stalls;
 mod stream;
 mod striping;
 #[cfg(test)]
@@ -30,9 +31,10 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use self::blob::{Blob, Segment};
+use self::budget::Budget;
+pub use self::budget::{MAX_READ_AHEAD_BLOCKS, MAX_WINDOW_BLOCKS};
 pub use self::cache_disks::MIN_DISK_SPEEDUP;
-pub use self::read_ahead::MAX_READ_AHEAD_BLOCKS;
-use self::read_ahead::ReadAheadShares;
+use self::fetch::Fetch;
 pub use self::replies::ReceivedBlock;
 use self::source::Source;
 pub use self::source::SourceId;
@@ -72,6 +74,19 @@ pub enum Output {
     Progress(StreamId),
 }
 
+/// The decisions that the inputs since the last output call for. A batch of inputs has one of each.
+#[derive(Debug, Default)]
+struct PendingWork {
+    /// The time of the latest such input.
+    requested_at: Option<BootTime>,
+    /// The blocks that have arrived since the latest assignment.
+    block_count: usize,
+    /// The streams that may start loads.
+    stream_ids: BTreeSet<StreamId>,
+    /// The slots at holders that may no longer be needed.
+    slots: BTreeSet<(SourceId, BlobId)>,
+}
+
 #[derive(Debug)]
 pub struct Scheduler {
     chunk_size: ChunkSize,
@@ -85,7 +100,7 @@ pub struct Scheduler {
     idle_streams: BTreeMap<StreamId, Stream>,
     /// Their extents, as of the latest expiry of unused state.
     idle_fetch_count: usize,
-    shares: ReadAheadShares,
+    budget: Budget,
     blobs: BTreeMap<BlobId, Blob>,
     /// The blobs that may have loads.
     loading_blob_ids: BTreeSet<BlobId>,
@@ -100,14 +115,15 @@ pub struct Scheduler {
     window: Window,
     /// The pending requests that are not overdue.
     window_request_count: usize,
+    /// Whether the latest assignment found a request for all the room in the window.
+    was_window_full: bool,
     last_served_stream_id: StreamId,
     /// The streams whose next block precedes all others, the longest wait first.
     stalled_ids: VecDeque<(StreamId, BlockId)>,
     stalls_checked_at: BootTime,
     /// The time of the latest verified block.
     verified_at: BootTime,
-    /// The blobs whose buffers have changed since the last assignment, and when the last did.
-    changed_buffers: (BTreeSet<BlobId>, BootTime),
+    pending: PendingWork,
     next_id: u64,
     ticked_at: BootTime,
     expired_at: BootTime,
@@ -125,7 +141,7 @@ impl Scheduler {
             streams: BTreeMap::new(),
             idle_streams: BTreeMap::new(),
             idle_fetch_count: 0,
-            shares: ReadAheadShares::default(),
+            budget: Budget::new(),
             blobs: BTreeMap::new(),
             loading_blob_ids: BTreeSet::new(),
             sources: BTreeMap::new(),
@@ -135,20 +151,17 @@ impl Scheduler {
             retry_times: BTreeMap::new(),
             window: Window::new(),
             window_request_count: 0,
+            was_window_full: false,
             last_served_stream_id: 0,
             stalled_ids: VecDeque::new(),
             stalls_checked_at: BootTime::ZERO,
             verified_at: BootTime::ZERO,
-            changed_buffers: Default::default(),
+            pending: PendingWork::default(),
             next_id: 0,
             ticked_at: BootTime::ZERO,
             expired_at: BootTime::ZERO,
             outputs: VecDeque::new(),
         }
-    }
-
-    pub(crate) fn cache(&self) -> &BlockCache {
-        &self.cache
     }
 
     pub(crate) fn cache_mut(&mut self) -> &mut BlockCache {
@@ -184,6 +197,16 @@ impl Scheduler {
         self.window.floor.set_link_capacity(capacity);
     }
 
+    /// Returns the rate that the link has carried, in bytes per second; 0 if unknown.
+    pub fn get_link_rate(&self) -> u64 {
+        (self.window.floor.get_target_rate() * BLOCK_BYTES as f64) as u64
+    }
+
+    /// Sets the most bytes that all streams together keep for their consumers on a fast link.
+    pub fn set_memory_limit(&mut self, byte_count: u64) {
+        self.budget.memory_limit = byte_count / BLOCK_BYTES as u64;
+    }
+
     /// Returns the number of sources that have a pending request.
     pub fn count_busy_sources(&self) -> usize {
         self.sources.values().filter(|source| !source.requests.is_empty()).count()
@@ -191,8 +214,7 @@ impl Scheduler {
 
     /// Returns the number of blocks that have arrived for a stream, in any order.
     pub fn count_received_blocks(&self, stream_id: StreamId) -> u64 {
-        let stream = self.streams.get(&stream_id).or_else(|| self.idle_streams.get(&stream_id));
-        stream.map_or(0, |stream| stream.received_count)
+        self.find_stream(stream_id).map_or(0, |stream| stream.received_count)
     }
 
     pub fn is_long_stream(block_count: u64) -> bool {
@@ -203,7 +225,7 @@ impl Scheduler {
     pub fn open_stream(&mut self, block_count: u64) -> StreamId {
         let stream_id = self.allocate_id();
         if Self::is_long_stream(block_count) {
-            self.shares.add_long_stream();
+            self.budget.add_long_stream();
         }
         self.idle_streams.insert(stream_id, Stream::new(block_count));
         stream_id
@@ -211,8 +233,11 @@ impl Scheduler {
 
     /// Requests that are pending for the stream still complete.
     pub fn close_stream(&mut self, stream_id: StreamId) {
-        self.streams.remove(&stream_id);
-        self.idle_streams.remove(&stream_id);
+        let stream =
+            self.streams.remove(&stream_id).or_else(|| self.idle_streams.remove(&stream_id));
+        if stream.is_some_and(|stream| stream.is_long) {
+            self.budget.remove_long_stream();
+        }
     }
 
     /// Appends `extent` to a stream.
@@ -220,16 +245,36 @@ impl Scheduler {
         if self.activate_stream(stream_id).is_none() {
             return;
         }
-        let stream = self.streams.get_mut(&stream_id).expect("the stream is active");
         let segment_id = extent.segment_id;
-        let blob = self.blobs.entry(segment_id.blob_id).or_default();
-        blob.stream_ids.insert(stream_id);
+        let blob = self.blobs.entry(segment_id.blob_id).or_insert_with_key(|&id| Blob::new(id));
+        if blob.stream_ids.insert(stream_id) {
+            // Random reads close thousands of streams between two expiries of unused state.
+            let is_open =
+                |id: &_| self.streams.contains_key(id) || self.idle_streams.contains_key(id);
+            blob.stream_ids.retain(is_open);
+        }
+        let stream = self.streams.get_mut(&stream_id).expect("the stream is active");
         blob.block_count = extent.blob_length.div_ceil(BLOCK_BYTES as u64) as u32;
         let segment = blob.segments.entry(segment_id.index).or_insert_with(|| Segment::new(now));
         segment.used_at = now;
         let capability = extent.capability.clone();
         stream.push_extent(now, extent, self.chunk_size);
         self.update_capability(segment_id.blob_id, capability);
+        self.refresh_stream(now, stream_id);
+    }
+
+    /// Lets a stream fetch up to `read_ahead_count` blocks beyond its first `consumed_count`.
+    pub fn advance_stream(
+        &mut self,
+        now: BootTime,
+        stream_id: StreamId,
+        consumed_count: u64,
+        read_ahead_count: u64,
+    ) {
+        self.divide_budget(now);
+        let window_count = self.budget.get_window_count();
+        let Some(stream) = self.activate_stream(stream_id) else { return };
+        stream.record_consumption(now, consumed_count, read_ahead_count, window_count);
         self.refresh_stream(now, stream_id);
     }
 
@@ -266,19 +311,18 @@ impl Scheduler {
         self.drop_silent_sources(now);
         for stream_id in self.streams.keys().copied().collect::<Vec<_>>() {
             self.deliver_blocks(now, stream_id);
-            self.maintain_links(now, stream_id);
+            self.maintain_links(now, stream_id, |_| true);
         }
-        self.divide_read_ahead(now);
+        self.divide_budget(now);
         self.idle_streams.extend(self.streams.extract_if(.., |_, stream| stream.is_idle()));
         if now - self.expired_at >= IDLE_TICK || self.has_excess_state() {
             self.expired_at = now;
             self.expire_unused_state(now);
         }
         self.maintain_loads(now);
-        self.assign_loads(now);
         self.check_stalls(now);
-        self.hedge_stalled_requests(now);
-        self.assign_requests(now);
+        self.repeat_late_requests(now, false);
+        self.schedule_all_loads(now);
     }
 
     pub fn poll_timeout(&self) -> Option<BootTime> {
@@ -292,11 +336,17 @@ impl Scheduler {
 
     /// Returns the next action. Call it until `None` after every input.
     pub fn poll_output(&mut self) -> Option<Output> {
-        // A holder announces the buffers of all its readers, so a batch of them has one assignment.
-        let (blob_ids, changed_at) = std::mem::take(&mut self.changed_buffers);
-        if !blob_ids.is_empty() {
-            blob_ids.into_iter().for_each(|blob_id| self.assign_blob_loads(changed_at, blob_id));
-            self.assign_requests(changed_at);
+        if let Some(now) = self.pending.requested_at.take() {
+            while let Some(stream_id) = self.pending.stream_ids.pop_first() {
+                self.assign_stream_loads(now, stream_id);
+            }
+            self.pending.block_count = 0;
+            self.assign_requests(now);
+            self.was_window_full =
+                !self.window.get_request_limits().has_capacity(self.window_request_count);
+            while let Some((source_id, blob_id)) = self.pending.slots.pop_first() {
+                self.release_slot(source_id, blob_id);
+            }
         }
         self.outputs.pop_front()
     }
@@ -305,7 +355,7 @@ impl Scheduler {
         tracing::trace!(
             window = ?self.window,
             requests = self.window_request_count,
-            cursors = ?Vec::from_iter(self.streams.values().flat_map(|stream| &stream.fetches).map(|fetch| fetch.cursor)),
+            missing = ?Vec::from_iter(self.streams.values().flat_map(|stream| &stream.fetches).map(Fetch::find_first_missing_index)),
             sources = Vec::from_iter(self.sources.values().map(|source| source.describe_state(now))).join(" "),
         );
     }
@@ -315,28 +365,49 @@ impl Scheduler {
         self.next_id
     }
 
+    fn find_stream(&self, stream_id: StreamId) -> Option<&Stream> {
+        self.streams.get(&stream_id).or_else(|| self.idle_streams.get(&stream_id))
+    }
+
+    fn get_segment(&self, fetch: &Fetch) -> &Segment {
+        &self.blobs[&fetch.blob_id].segments[&fetch.segment_id.index]
+    }
+
     fn activate_stream(&mut self, stream_id: StreamId) -> Option<&mut Stream> {
         self.streams.extend(self.idle_streams.remove_entry(&stream_id));
         self.streams.get_mut(&stream_id)
     }
 
     fn refresh_stream(&mut self, now: BootTime, stream_id: StreamId) {
-        let stream = self.streams.get_mut(&stream_id).expect("the caller found the stream");
-        stream.admit_blocks(&self.cache);
+        let has_admitted = self.admit_window(stream_id);
         self.deliver_blocks(now, stream_id);
-        self.maintain_links(now, stream_id);
-        self.assign_stream_loads(now, stream_id);
-        self.assign_requests(now);
+        self.maintain_links(now, stream_id, |fetch| !fetch.is_started);
+        if has_admitted {
+            self.pending.stream_ids.insert(stream_id);
+            self.schedule_requests(now);
+        }
     }
 
-    fn assign_work(&mut self, now: BootTime) {
-        self.assign_loads(now);
-        self.assign_requests(now);
+    fn schedule_requests(&mut self, now: BootTime) {
+        self.pending.requested_at = Some(now);
+    }
+
+    fn schedule_blob_loads(&mut self, now: BootTime, blob_id: BlobId) {
+        let stream_ids = self.blobs.get(&blob_id).into_iter().flat_map(|blob| &blob.stream_ids);
+        self.pending.stream_ids.extend(stream_ids);
+        self.schedule_requests(now);
+    }
+
+    fn schedule_all_loads(&mut self, now: BootTime) {
+        self.pending.stream_ids.extend(self.streams.keys());
+        self.schedule_requests(now);
     }
 
     fn deliver_blocks(&mut self, now: BootTime, stream_id: StreamId) {
         let stream = self.streams.get_mut(&stream_id).expect("the caller found the stream");
-        while let Some(batch) = stream.poll_batch(now, self.shares.get_batch_length()) {
+        while let Some(batch) =
+            stream.poll_batch(now, self.budget.get_batch_length(), &mut self.cache)
+        {
             self.outputs.push_back(Output::Deliver(stream_id, batch));
         }
     }

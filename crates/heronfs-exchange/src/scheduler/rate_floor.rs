@@ -9,8 +9,9 @@
 
 use heronfs_proto::{BLOCK_BYTES, BootTime};
 
-/// The rate is an average over this many blocks.
+/// The rate is an average over this many blocks, or this much of the link's time if that is more.
 const RATE_SAMPLE_COUNT: f64 = 128.0;
+const RATE_SAMPLE_SECONDS: f64 = 0.07;
 /// An average over fewer blocks than this is no peak.
 const MIN_PEAK_SAMPLE_COUNT: f64 = 48.0;
 /// After a stall, up to a window of blocks arrives at once and would count as a peak. The average
@@ -25,11 +26,14 @@ const MAX_TARGET_RATE_REDUCTION: f64 = 0.1;
 /// At the highest floor, the peak approaches the rate within about this many blocks, because the
 /// link has become slower or is shared. A lower floor slows that in proportion.
 const PEAK_DECAY_BLOCKS: f64 = 4000.0;
+const PEAK_DECAY_SECONDS: f64 = 2.0;
 /// Blocks can reach this share of the capacity that the local peer has measured. Headers and proofs
 /// are up to 6% of it, and a burst overstates it by up to 10%.
 const PAYLOAD_SHARE: f64 = 0.87;
 const MIN_FLOOR_BLOCKS: f64 = 4.0;
+/// The highest floor is this many blocks, or this much of the link's time if that is more.
 const MAX_FLOOR_BLOCKS: f64 = 96.0;
+const FAST_FLOOR_SECONDS: f64 = 0.02;
 /// Bounds the queue of a slow link with a large buffer, which lease renewals must pass too.
 const MAX_FLOOR_SECONDS: f64 = 0.5;
 
@@ -73,24 +77,28 @@ impl RateFloor {
     pub fn record_block(&mut self, now: BootTime, is_window_full: bool) {
         let Some(previous_block_at) = self.previous_block_at.replace(now) else { return };
         let seconds = (now - previous_block_at).as_secs_f64();
-        let max_sample_count = RATE_SAMPLE_COUNT + self.block_count * SAMPLES_PER_FLOOR_BLOCK;
+        let rate = self.get_target_rate();
+        let max_sample_count = RATE_SAMPLE_COUNT.max(rate * RATE_SAMPLE_SECONDS)
+            + self.block_count * SAMPLES_PER_FLOOR_BLOCK;
+        let max_floor_count = MAX_FLOOR_BLOCKS.max(rate * FAST_FLOOR_SECONDS);
+        let decay_count = PEAK_DECAY_BLOCKS.max(rate * PEAK_DECAY_SECONDS);
         self.sample_count = (self.sample_count + 1.0).min(max_sample_count);
         self.block_seconds += (seconds - self.block_seconds) / self.sample_count;
         if self.sample_count < MIN_PEAK_SAMPLE_COUNT || self.block_seconds == 0.0 {
             return;
         }
 
-        let max_count = MAX_FLOOR_BLOCKS.min(MAX_FLOOR_SECONDS / self.block_seconds);
+        let max_count = max_floor_count.min(MAX_FLOOR_SECONDS / self.block_seconds);
         let peak_seconds = self.peak_block_seconds.get_or_insert(self.block_seconds);
         let floor_fraction = (self.block_count / max_count).min(1.0);
-        *peak_seconds += (self.block_seconds - *peak_seconds) * floor_fraction / PEAK_DECAY_BLOCKS;
+        *peak_seconds += (self.block_seconds - *peak_seconds) * floor_fraction / decay_count;
         *peak_seconds = peak_seconds.min(self.block_seconds);
         let peak_rate = peak_seconds.recip();
         self.capacity_rate +=
-            (self.block_seconds.recip() - self.capacity_rate) * floor_fraction / PEAK_DECAY_BLOCKS;
+            (self.block_seconds.recip() - self.capacity_rate) * floor_fraction / decay_count;
 
         let fraction =
-            PEAK_FRACTION - self.block_count / MAX_FLOOR_BLOCKS * MAX_TARGET_RATE_REDUCTION;
+            PEAK_FRACTION - self.block_count / max_floor_count * MAX_TARGET_RATE_REDUCTION;
         let deficit = seconds * peak_rate.max(self.capacity_rate) * fraction - 1.0;
         if is_window_full || deficit < 0.0 {
             self.block_count = (self.block_count + deficit).max(MIN_FLOOR_BLOCKS).min(max_count);

@@ -1,86 +1,85 @@
-//! The memory that streams share for blocks that their consumers have not yet taken.
+//! Admits blocks to the read-ahead of a stream, and finds those that are already in memory.
 
-use std::time::Duration;
+use std::collections::BTreeMap;
+use std::ops::Range;
 
-use heronfs_proto::BootTime;
+use heronfs_proto::BlobId;
 
 use super::Scheduler;
-use super::stream::{BATCH_BLOCKS, Stream, StreamId};
-
-/// A stream fetches at most this far ahead of its consumer: 64 MiB. That hides an index election
-/// or a stalled block for 2.8 s at 200 Mbit/s, and leaves a swarm room to spread its requests.
-pub const MAX_READ_AHEAD_BLOCKS: u64 = 1024;
-/// Streams share this much read-ahead, so that the cache can hold all of it.
-pub(super) const TOTAL_READ_AHEAD_BLOCKS: u64 = 1536;
-pub(super) const MIN_READ_AHEAD_BLOCKS: u64 = 16;
-/// Batches become shorter beyond this many long streams, because a stalled consumer keeps its own.
-const MAX_FULL_BATCH_STREAMS: usize = 16;
-/// Above the total, a stream whose consumer has been inactive for this long gives up its blocks.
-const STALL_TIMEOUT: Duration = Duration::from_millis(100);
-/// A stream has a part of the total until its consumer has been inactive for this long.
-const SHARE_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// The division of the read-ahead among the current streams.
-#[derive(Debug, Default)]
-pub(super) struct ReadAheadShares {
-    /// The long streams, and those of them with an active consumer.
-    long_count: usize,
-    active_count: u64,
-    updated_at: BootTime,
-}
-
-impl ReadAheadShares {
-    pub fn add_long_stream(&mut self) {
-        self.long_count += 1;
-        self.active_count += 1;
-    }
-
-    pub fn get_batch_length(&self) -> usize {
-        (BATCH_BLOCKS * MAX_FULL_BATCH_STREAMS / self.long_count.max(1)).clamp(1, BATCH_BLOCKS)
-    }
-}
+use super::fetch::Fetch;
+use super::stream::StreamId;
+use crate::block::{Block, BlockId};
+use crate::subscription::Bitmap;
 
 impl Scheduler {
-    /// Lets a stream fetch up to `read_ahead_count` blocks beyond its first `consumed_count`.
-    pub fn advance_stream(
-        &mut self,
-        now: BootTime,
-        stream_id: StreamId,
-        consumed_count: u64,
-        read_ahead_count: u64,
-    ) {
-        self.divide_read_ahead(now);
-        let share = (TOTAL_READ_AHEAD_BLOCKS / self.shares.active_count.max(1))
-            .clamp(MIN_READ_AHEAD_BLOCKS, MAX_READ_AHEAD_BLOCKS);
-        let Some(stream) = self.activate_stream(stream_id) else { return };
-        stream.record_consumption(now, consumed_count, read_ahead_count, share);
-        self.refresh_stream(now, stream_id);
+    /// Admits the blocks in the window of a stream. Returns whether there were any.
+    pub(super) fn admit_window(&mut self, stream_id: StreamId) -> bool {
+        let stream = &self.streams[&stream_id];
+        let (window_end, mut has_admitted) = (stream.window_end, false);
+        for fetch_index in 0..stream.fetches.len() {
+            while let fetch = &self.streams[&stream_id].fetches[fetch_index]
+                && let Some(Range { start, end }) = fetch.find_unadmitted_blocks()
+                && let count @ 1.. = window_end.saturating_sub(fetch.get_position(start))
+            {
+                let count = count.min(u64::from(end - start)) as u32;
+                self.admit_blocks(stream_id, fetch_index, start..start + count);
+                has_admitted = true;
+            }
+        }
+        has_admitted
     }
 
-    /// Counts the streams, and takes the read-ahead above the total from stalled consumers.
-    pub(super) fn divide_read_ahead(&mut self, now: BootTime) {
-        if now - self.shares.updated_at < STALL_TIMEOUT {
-            return;
+    /// Admits the next `blocks` of a fetch.
+    pub(super) fn admit_blocks(
+        &mut self,
+        stream_id: StreamId,
+        fetch_index: usize,
+        blocks: Range<u32>,
+    ) {
+        let blob_id = self.streams[&stream_id].fetches[fetch_index].blob_id;
+        let known = self.find_blocks(blob_id, blocks.clone()).into_iter();
+        let known = known.map(|(index, block)| (index, block.clone())).collect();
+        let stream = self.streams.get_mut(&stream_id).expect("the caller found the stream");
+        stream.admit_blocks(fetch_index, blocks, known);
+    }
+
+    /// Returns the fetches of `blob_id` in all streams.
+    pub(super) fn iter_blob_fetches(&self, blob_id: BlobId) -> impl Iterator<Item = &Fetch> {
+        let stream_ids = self.blobs.get(&blob_id).into_iter().flat_map(|blob| &blob.stream_ids);
+        stream_ids
+            .filter_map(|&id| self.find_stream(id))
+            .flat_map(move |it| it.iter_fetches(blob_id))
+    }
+
+    /// Returns those of `indexes` that are in the cache or in a read-ahead.
+    fn find_blocks(&self, blob_id: BlobId, indexes: Range<u32>) -> BTreeMap<u32, &Block> {
+        let fetches = self.iter_blob_fetches(blob_id);
+        let ready = fetches.flat_map(|fetch| fetch.iter_ready_blocks(indexes.clone()));
+        ready.chain(self.cache.iter_blocks(blob_id, indexes.clone())).collect()
+    }
+
+    /// Returns a verified block from the cache or from a read-ahead.
+    pub(crate) fn get_block(&self, block_id: BlockId) -> Option<&Block> {
+        let BlockId { blob_id, index } = block_id;
+        self.cache.get_block(block_id).or_else(|| {
+            let mut fetches = self.iter_blob_fetches(blob_id);
+            let indexes = index..index.checked_add(1)?;
+            fetches.find_map(|it| it.iter_ready_blocks(indexes.clone()).next()).map(|(_, it)| it)
+        })
+    }
+
+    /// Returns the blocks that [`Self::get_block`] has, from the word at `first_word_index`.
+    pub(crate) fn read_bitmap(&self, blob_id: BlobId, first_word_index: u32) -> Bitmap {
+        let mut bitmap = self.cache.read_bitmap(blob_id, first_word_index);
+        for fetch in self.iter_blob_fetches(blob_id) {
+            for (word_index, word) in fetch.iter_ready_words() {
+                if let Some(target) =
+                    bitmap.get_mut(word_index.wrapping_sub(first_word_index) as usize)
+                {
+                    *target |= word;
+                }
+            }
         }
-        let mut streams: Vec<_> =
-            self.streams.values_mut().chain(self.idle_streams.values_mut()).collect();
-        let long_streams = streams.iter().filter(|it| it.is_long && !it.fetches.is_empty());
-        let is_active = |stream: &&&mut Stream| stream.get_idle_time(now) < SHARE_TIMEOUT;
-        self.shares = ReadAheadShares {
-            long_count: long_streams.clone().count(),
-            active_count: long_streams.filter(is_active).count() as u64,
-            updated_at: now,
-        };
-        let mut total_count: u64 = streams.iter().map(|it| it.count_undelivered_blocks()).sum();
-        streams.retain(|it| {
-            it.count_undelivered_blocks() > 0 && it.get_idle_time(now) >= STALL_TIMEOUT
-        });
-        streams.sort_by_key(|stream| stream.get_idle_time(now));
-        while total_count > TOTAL_READ_AHEAD_BLOCKS
-            && let Some(stream) = streams.pop()
-        {
-            total_count -= stream.count_undelivered_blocks();
-            stream.discard_read_ahead();
-        }
+        bitmap
     }
 }

@@ -18,6 +18,8 @@ use crate::subscription::get_subscribed_words;
 /// A holder that refused a request is not asked again for a random multiple of the window's target
 /// delay in this range: 300 ms on average at 200 Mbit/s.
 const BUSY_DELAY_FACTORS: Range<f64> = 15.0..45.0;
+/// An assignment ranks every source, so a large window is refilled in this many steps.
+const REFILLS_PER_WINDOW: usize = 16;
 
 /// A block that is hashed but not yet compared with the index.
 #[derive(Debug)]
@@ -34,7 +36,7 @@ impl Scheduler {
     /// Applies any message but a block or a denial.
     pub fn handle_message(&mut self, now: BootTime, source_id: SourceId, message: SourceMessage) {
         let Some(source) = self.sources.get_mut(&source_id) else { return };
-        source.heard_at = now;
+        source.mark_heard(now);
         match message {
             SourceMessage::Missing { blob_id, block_index: index, cause } => {
                 self.handle_missing_block(now, source_id, BlockId { blob_id, index }, cause);
@@ -55,13 +57,12 @@ impl Scheduler {
             // A sharing reader can be any user's process, and could grow `Link::buffered` without bound.
             SourceMessage::Buffer { blob_id, blocks, state } if source.is_holder() => {
                 self.handle_buffer(now, source_id, blob_id, blocks, state);
-                self.changed_buffers.0.insert(blob_id);
-                self.changed_buffers.1 = now;
+                self.schedule_blob_loads(now, blob_id);
             }
             SourceMessage::Status(status) => {
                 let is_first = source.status.replace(status).is_none();
                 if is_first {
-                    self.assign_work(now);
+                    self.schedule_all_loads(now);
                 }
             }
             _ => {}
@@ -73,33 +74,44 @@ impl Scheduler {
         let BlockHeader { blob_id, leaf_count, proof, requested_at_micros, backlog, .. } = header;
         let block_id = BlockId { blob_id, index: header.block_index };
         let block = Block { data, leaf_count, proof };
-        let one_way_micros =
-            to_wrapping_micros(header_received_at).wrapping_sub(header.sent_at_micros);
-        let is_window_full = !self.window.has_capacity(self.window_request_count);
+        let sent_at_micros = header.sent_at_micros;
+        let one_way_micros = to_wrapping_micros(header_received_at).wrapping_sub(sent_at_micros);
+        let is_window_full = self.was_window_full;
         let Some(request) = self.complete_request(source_id, block_id) else { return };
         let source = self.sources.get_mut(&source_id).expect("the source had the request");
-        source.heard_at = now;
+        source.mark_heard(now);
         let latency = now - request.sent_at;
         let queue_delay = source.record_block(now, latency, one_way_micros);
+        let send_seconds = source.send_rate.record_block(now, requested_at_micros, sent_at_micros);
+        if let Some(seconds) = send_seconds.filter(|_| source.is_holder()) {
+            self.window.holders.record_sample(seconds, self.window.is_link_full());
+        }
         let backlog = self.window.get_block_time() * backlog.min(MAX_QUEUED_BLOCKS as u32);
         source.record_backlog(backlog, queue_delay);
         let transit_time = source.get_transit_time(request.sent_at, requested_at_micros);
-        self.window.record_block(now, latency, queue_delay, transit_time.min(latency));
+        self.window.record_block(
+            now,
+            latency,
+            queue_delay,
+            transit_time.min(latency),
+            is_window_full,
+        );
         match source.is_local {
             true => self.window.floor.skip_interval(),
             false => self.window.floor.record_block(now, is_window_full),
         }
 
         let mut fetches = self.streams.values().flat_map(|stream| &stream.fetches);
-        if let Some(fetch) = fetches.find(|fetch| fetch.contains_block(block_id)) {
-            if fetch.verify_block(self.chunk_size, block_id.index, block.data.len(), chunk_hash) {
-                self.accept_block(now, source_id, request, block);
-            } else {
-                self.reject_block(source_id, block_id);
-            }
+        match fetches.find_map(|fetch| fetch.verify_block(block_id, block.data.len(), chunk_hash)) {
+            Some(true) => self.accept_block(now, source_id, request, block),
+            Some(false) => self.reject_block(source_id, block_id),
+            None => {}
         }
-        self.assign_requests(now);
-        self.release_slot(source_id, block_id.blob_id);
+        self.pending.block_count += 1;
+        if self.pending.block_count * REFILLS_PER_WINDOW >= self.window_request_count {
+            self.schedule_requests(now);
+        }
+        self.pending.slots.insert((source_id, block_id.blob_id));
     }
 
     fn handle_missing_block(
@@ -123,8 +135,8 @@ impl Scheduler {
             }
             Some(MissingCause::Cancelled) | None => {}
         }
-        self.assign_requests(now);
-        self.release_slot(source_id, block_id.blob_id);
+        self.schedule_requests(now);
+        self.pending.slots.insert((source_id, block_id.blob_id));
     }
 
     fn handle_bitmap(
@@ -142,9 +154,9 @@ impl Scheduler {
             link.available.set_words_within(words, get_subscribed_words(position));
             if !link.stored.is_empty() {
                 self.complete_cache_loads(now, source_id, blob_id);
-                self.assign_blob_loads(now, blob_id);
+                self.schedule_blob_loads(now, blob_id);
             }
-            self.assign_requests(now);
+            self.schedule_requests(now);
         }
     }
 
@@ -156,7 +168,7 @@ impl Scheduler {
     }
 
     /// Returns the slot at a holder, if it has no pending request for the blob.
-    fn release_slot(&mut self, source_id: SourceId, blob_id: BlobId) {
+    pub(super) fn release_slot(&mut self, source_id: SourceId, blob_id: BlobId) {
         let Some(source) = self.sources.get(&source_id) else { return };
         if source.requests.iter().all(|request| request.block_id.blob_id != blob_id)
             && let Some(link) = self.find_link(source_id, blob_id)
@@ -214,15 +226,23 @@ impl Scheduler {
         (source.verified_at, self.verified_at) = (now, now);
         let create_origin = if source.is_holder() { Origin::Holder } else { Origin::Reader };
         let delivered = DeliveredBlock { block, origin: create_origin(source.target.address) };
+        let mut is_deep = false;
         for (&stream_id, stream) in &mut self.streams {
-            stream.accept_block(now, block_id, &delivered);
-            while let Some(batch) = stream.poll_batch(now, self.shares.get_batch_length()) {
+            let Some(is_beyond_window) = stream.accept_block(now, block_id, &delivered) else {
+                continue;
+            };
+            is_deep |= is_beyond_window;
+            let length = self.budget.get_batch_length();
+            while let Some(batch) = stream.poll_batch(now, length, &mut self.cache) {
                 self.outputs.push_back(Output::Deliver(stream_id, batch));
             }
         }
-        self.cache.insert_block(block_id, delivered.block);
+        // A deep block enters the cache on its delivery, so that it evicts none that is read sooner.
+        if !is_deep {
+            self.cache.insert_block(block_id, delivered.block);
+        }
         if self.record_loaded_block(source_id, block_id) {
-            self.assign_blob_loads(now, block_id.blob_id);
+            self.schedule_blob_loads(now, block_id.blob_id);
         }
     }
 

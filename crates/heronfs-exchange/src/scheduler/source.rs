@@ -7,6 +7,7 @@ use heronfs_proto::BootTime;
 use heronfs_proto::control::Target;
 use heronfs_proto::read::{HolderStatus, MAX_QUEUED_BLOCKS};
 
+use super::holder_rate::SendRate;
 use crate::block::{BlockId, to_wrapping_micros};
 
 /// A source may have this many requests, and one more for each block that it has delivered.
@@ -54,6 +55,8 @@ pub(super) struct Source {
     pub refuses_loads_until: BootTime,
     /// The time of its latest message of any kind.
     pub heard_at: BootTime,
+    /// When a holder was first sent a message that it answers, since its latest message.
+    pub asked_at: Option<BootTime>,
     /// In the order of sending.
     pub requests: VecDeque<PendingRequest>,
     /// The time of the latest block, or of the start or end of connecting.
@@ -67,6 +70,7 @@ pub(super) struct Source {
     /// The time that the source needs for the requests of other readers.
     backlog_seconds: f64,
     delivered_count: usize,
+    pub send_rate: SendRate,
     /// The smallest difference between the two clocks at a block's departure and arrival.
     min_one_way_micros: Option<u32>,
 }
@@ -82,6 +86,7 @@ impl Source {
             status: None,
             refuses_loads_until: BootTime::ZERO,
             heard_at: now,
+            asked_at: None,
             requests: VecDeque::new(),
             active_at: now,
             verified_at: BootTime::ZERO,
@@ -90,6 +95,7 @@ impl Source {
             block_seconds: 0.0,
             backlog_seconds: 0.0,
             delivered_count: 0,
+            send_rate: SendRate::default(),
             min_one_way_micros: None,
         }
     }
@@ -105,6 +111,14 @@ impl Source {
 
     pub fn is_late(&self) -> bool {
         self.requests.front().is_some_and(|request| request.is_overdue)
+    }
+
+    /// Returns whether it has owed no reply for longer than `max_delay`.
+    pub fn is_responsive(&self, now: BootTime, max_delay: Duration) -> bool {
+        match self.is_connected {
+            true => self.get_silence(now) <= max_delay,
+            false => self.is_reachable || now - self.active_at <= max_delay,
+        }
     }
 
     /// Returns the reported time until its disk has read one more chunk; 0 without a report.
@@ -153,6 +167,12 @@ impl Source {
         self.latency_seconds = (now - self.active_at).as_secs_f64();
         (self.is_reachable, self.is_connected) = (true, true);
         (self.active_at, self.heard_at) = (now, now);
+        self.asked_at = self.asked_at.and(Some(now));
+    }
+
+    /// Records any message, or a part of one.
+    pub fn mark_heard(&mut self, now: BootTime) {
+        (self.heard_at, self.asked_at) = (now, None);
     }
 
     /// Returns how many more blocks may be requested now.
@@ -172,10 +192,12 @@ impl Source {
         (latency_seconds + BASE_COST_SECONDS + extra_seconds) * (self.requests.len() + 1) as f64
     }
 
-    /// Returns for how long the source has owed a reply without delivering a block.
+    /// Returns for how long the source has owed a block without delivering one, or a reply without
+    /// sending anything.
     pub fn get_silence(&self, now: BootTime) -> Duration {
         let oldest = self.requests.front();
-        oldest.map_or(Duration::ZERO, |request| now - request.sent_at.max(self.active_at))
+        let since = oldest.map(|request| request.sent_at.max(self.active_at));
+        since.or(self.asked_at).map_or(Duration::ZERO, |time| now - time)
     }
 
     pub fn take_request(&mut self, block_id: BlockId) -> Option<PendingRequest> {

@@ -1,23 +1,22 @@
-//! The blocks that one consumer reads, in order, and those of them that have arrived early.
+//! The blocks that one consumer reads, in order, and the pace at which it takes them.
 
-use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use heronfs_proto::{BLOCK_BYTES, BlobId, BootTime, Capability, ChunkSize, Hash, SegmentId};
+use heronfs_proto::{BlobId, BootTime, Capability, ChunkSize, Hash, SegmentId};
 use serde::{Deserialize, Serialize};
 
 use super::Scheduler;
-use super::blob::Blob;
-use super::read_ahead::MIN_READ_AHEAD_BLOCKS;
-use super::stalls::AwaitedBlock;
-use crate::block::{BlockId, DeliveredBlock, Origin};
-use crate::block_set::{BlockSet, get_range_word, iter_indexes};
+use super::budget::MIN_READ_AHEAD_BLOCKS;
+use super::fetch::{Fetch, Piece};
+use super::liveness::AwaitedBlock;
+use crate::block::{Block, BlockId, DeliveredBlock};
+use crate::block_set::BlockSet;
 use crate::cache::BlockCache;
 
-/// The consumer gets up to 1 MiB at a time, because each wake-up costs as much as a block.
-pub(super) const BATCH_BLOCKS: usize = 16;
 const MAX_BATCH_DELAY: Duration = Duration::from_millis(50);
+/// The consumer's time for a block is an average over about this many.
+const CONSUMER_SAMPLE_COUNT: f64 = 1024.0;
 
 /// Identifies a stream.
 pub type StreamId = u64;
@@ -37,94 +36,35 @@ pub struct Extent {
     pub capability: Capability,
 }
 
-/// The progress of one extent.
-#[derive(Debug)]
-pub(super) struct Fetch {
-    pub extent: Extent,
-    /// When the extent was last pushed or extended.
-    pub pushed_at: BootTime,
-    /// The next block to deliver.
-    pub cursor: u32,
-    /// The end of the blocks that the read-ahead admits.
-    limit: u32,
-    /// The admitted blocks that have not arrived.
-    pub needed: BlockSet,
-    /// The blocks after `cursor` that have arrived.
-    ready: BTreeMap<u32, DeliveredBlock>,
-}
-
-impl Fetch {
-    pub fn contains_block(&self, block_id: BlockId) -> bool {
-        self.extent.segment_id.blob_id == block_id.blob_id
-            && self.extent.blocks.contains(&block_id.index)
-    }
-
-    /// Returns a word of the bitmap of the blocks that are needed now or once they are admitted.
-    pub fn get_unreceived_word(&self, word_index: u32) -> u64 {
-        self.needed.get_word(word_index)
-            | get_range_word(&(self.limit..self.extent.blocks.end), word_index)
-    }
-
-    /// Returns the span of the needed blocks that `assigned` lacks, in the first chunk from `start`
-    /// that has any.
-    pub fn find_unassigned_blocks(
-        &self,
-        assigned: &BlockSet,
-        start: u32,
-        chunk_size: ChunkSize,
-    ) -> Option<Range<u32>> {
-        let mut indexes = iter_indexes(self.needed.iter_words().map(|(index, word)| {
-            (index, word & !assigned.get_word(index) & get_range_word(&(start..u32::MAX), index))
-        }));
-        let first = indexes.next()?;
-        let chunk_end = (first + 1).next_multiple_of(chunk_size.block_count());
-        Some(first..indexes.take_while(|&index| index < chunk_end).last().unwrap_or(first) + 1)
-    }
-
-    /// Returns the end of a range that ends at `end`, with the rest of its chunk if that has yet to
-    /// be admitted.
-    pub fn extend_to_chunk_end(&self, end: u32, chunk_size: ChunkSize) -> u32 {
-        let chunk_end = end.next_multiple_of(chunk_size.block_count()).min(self.extent.blocks.end);
-        if end == self.limit { chunk_end } else { end }
-    }
-
-    /// Returns whether a block of the extent has the right length and its chunk's hash.
-    pub fn verify_block(
-        &self,
-        chunk_size: ChunkSize,
-        index: u32,
-        length: usize,
-        chunk_hash: Option<Hash>,
-    ) -> bool {
-        let Extent { blob_length, blocks, chunk_hashes, .. } = &self.extent;
-        let remaining_bytes = blob_length - u64::from(index) * BLOCK_BYTES as u64;
-        let block_count = chunk_size.block_count();
-        let expected_hash =
-            chunk_hashes[(index / block_count - blocks.start / block_count) as usize];
-        length as u64 == remaining_bytes.min(BLOCK_BYTES as u64)
-            && chunk_hash == Some(expected_hash)
-    }
-}
-
+/// A *position* counts the blocks from the start of the stream.
 #[derive(Debug, Default)]
 pub(super) struct Stream {
-    /// The unfinished extents, in order.
-    pub fetches: VecDeque<Fetch>,
+    /// The unfinished fetches, in the order of their first blocks.
+    pub fetches: Vec<Fetch>,
     /// Whether the read is long enough to gain from other readers.
     pub is_long: bool,
     /// The expected length. Unaligned extents have a few more blocks.
     pub block_count: u64,
-    /// How many blocks, from the start of the stream, may be fetched.
-    allowed_count: u64,
-    consumed_count: u64,
-    /// The read-ahead that the consumer has asked for.
-    read_ahead_count: u64,
+    pushed_count: u64,
+    delivered_count: u64,
+    pub consumed_count: u64,
+    /// Every block before this position is admitted as soon as it is pushed.
+    pub window_end: u64,
+    /// The read-ahead that the consumer permits.
+    pub read_ahead_count: u64,
+    /// When the consumer last took a block or asked for one.
     consumed_at: BootTime,
+    /// The blocks that the consumer could have taken then, without waiting.
+    backlog_count: u64,
+    /// The recent time that the consumer has taken for such blocks, and their number.
+    consumer_sample: (f64, f64),
     /// The value of `consumed_count` when the read-ahead was last discarded.
     discarded_at_count: Option<u64>,
     /// Whether the consumer waits for a batch. With `None`, it gets every batch at once.
     pub is_batch_requested: Option<bool>,
     admitted_count: u64,
+    /// The admitted blocks that have not arrived.
+    pub needed_count: u32,
     /// The blocks that have arrived from sources, in any order.
     pub received_count: u64,
     /// The time of the latest of them.
@@ -140,43 +80,75 @@ impl Stream {
         Self { is_long: Scheduler::is_long_stream(block_count), block_count, ..Self::default() }
     }
 
-    /// An extent that continues the last one, at a chunk boundary in its segment, is merged into it.
+    /// Appends each chunk of `extent` to the latest fetch of its segment, or to a new one.
     pub fn push_extent(&mut self, now: BootTime, extent: Extent, chunk_size: ChunkSize) {
-        let start = extent.blocks.start;
-        if let Some(Fetch { extent: last, pushed_at, .. }) = self.fetches.back_mut()
-            && (last.segment_id, last.blob_length) == (extent.segment_id, extent.blob_length)
-            && last.blocks.end == start
-            && start.is_multiple_of(chunk_size.block_count())
-        {
-            (last.blocks.end, *pushed_at) = (extent.blocks.end, now);
-            return last.chunk_hashes.extend(extent.chunk_hashes);
+        let Extent { segment_id, blob_length, mut blocks, chunk_hashes, .. } = extent;
+        let blob_id = segment_id.blob_id;
+        for chunk_hash in chunk_hashes {
+            let end = (blocks.start + 1).next_multiple_of(chunk_size.block_count()).min(blocks.end);
+            let start = std::mem::replace(&mut blocks.start, end);
+            let position = self.pushed_count;
+            let piece = Piece { blocks: start..end, position, chunk_hash, blob_length };
+            self.pushed_count += u64::from(end - start);
+            let mut fetches = self.fetches.iter_mut();
+            match fetches.rfind(|it| (it.blob_id, it.segment_id) == (blob_id, segment_id)) {
+                Some(fetch) if fetch.can_append(&piece, chunk_size) => {
+                    fetch.append_piece(now, piece)
+                }
+                _ => self.fetches.push(Fetch::new(now, blob_id, segment_id, piece)),
+            }
+            if blocks.is_empty() {
+                break;
+            }
         }
-        let (needed, ready) = Default::default();
-        self.fetches.push_back(Fetch {
-            extent,
-            pushed_at: now,
-            cursor: start,
-            limit: start,
-            needed,
-            ready,
-        });
     }
 
-    /// Lets the stream fetch up to `read_ahead_count` blocks ahead, and at most `share`.
+    /// Moves the window to `window_count` blocks beyond `consumed_count`, or to `read_ahead_count`.
     pub fn record_consumption(
         &mut self,
         now: BootTime,
         consumed_count: u64,
         read_ahead_count: u64,
-        share: u64,
+        window_count: u64,
     ) {
+        let taken_count = consumed_count.saturating_sub(self.consumed_count);
+        if (1..=self.backlog_count).contains(&taken_count) {
+            let decay = (-(taken_count as f64) / CONSUMER_SAMPLE_COUNT).exp();
+            let (seconds, count) = &mut self.consumer_sample;
+            *seconds = *seconds * decay + (now - self.consumed_at).as_secs_f64();
+            *count = *count * decay + taken_count as f64;
+        }
         (self.consumed_at, self.consumed_count) = (now, consumed_count);
-        self.read_ahead_count = read_ahead_count;
+        self.backlog_count = self.count_backlog();
         // A discarded read-ahead grows with the consumed blocks, so no more than those are wasted.
         let regrown_count = (self.discarded_at_count)
-            .map_or(share, |count| MIN_READ_AHEAD_BLOCKS + consumed_count.saturating_sub(count));
-        let allowed_count = consumed_count + read_ahead_count.min(share).min(regrown_count);
-        self.allowed_count = self.allowed_count.max(allowed_count);
+            .map_or(u64::MAX, |count| MIN_READ_AHEAD_BLOCKS + consumed_count.saturating_sub(count));
+        self.read_ahead_count = read_ahead_count.min(regrown_count);
+        self.window_end =
+            self.window_end.max(consumed_count + self.read_ahead_count.min(window_count));
+    }
+
+    /// Returns the number of blocks that the consumer can take without waiting.
+    pub fn count_backlog(&self) -> u64 {
+        let get_position = |it: &Fetch| Some(it.get_position(it.find_first_missing_index()?));
+        let end = self.fetches.iter().filter_map(get_position).min().unwrap_or(self.pushed_count);
+        end.saturating_sub(self.consumed_count)
+    }
+
+    /// Returns the consumer's time for a block that has already arrived, once it has taken one.
+    pub fn get_consume_seconds(&self) -> Option<f64> {
+        let (seconds, count) = self.consumer_sample;
+        (count > 0.0).then(|| seconds / count)
+    }
+
+    /// Returns whether the consumer takes its backlog sooner than the link, at `block_seconds`, would
+    /// fetch as many blocks, or `min_count`. Otherwise the consumer sets the pace.
+    pub fn is_consumer_faster(&self, now: BootTime, block_seconds: f64, min_count: u64) -> bool {
+        let backlog_count = self.count_backlog();
+        let seconds = backlog_count as f64 * self.get_consume_seconds().unwrap_or(block_seconds)
+            + (now - self.consumed_at).as_secs_f64();
+        backlog_count < min_count / 2
+            || seconds < backlog_count.max(min_count) as f64 * block_seconds
     }
 
     /// Returns whether the consumer is expected to read each chunk to its end.
@@ -186,7 +158,7 @@ impl Stream {
 
     /// Returns whether no block is in transit or waits for the timer of its batch.
     pub fn is_idle(&self) -> bool {
-        self.batch.is_empty() && self.fetches.iter().all(|fetch| fetch.needed.is_empty())
+        self.batch.is_empty() && self.needed_count == 0
     }
 
     /// Returns for how long the consumer has neither taken blocks nor had to wait for one.
@@ -198,131 +170,105 @@ impl Stream {
     }
 
     pub fn iter_fetches(&self, blob_id: BlobId) -> impl Iterator<Item = &Fetch> {
-        self.fetches.iter().filter(move |fetch| fetch.extent.segment_id.blob_id == blob_id)
+        self.fetches.iter().filter(move |fetch| fetch.blob_id == blob_id)
+    }
+
+    /// Returns the fetch of the earliest needed block, and that block's index.
+    fn find_first_needed_fetch(&self) -> Option<(&Fetch, u32)> {
+        let firsts = self.fetches.iter().filter_map(|it| Some((it, it.find_first_needed_index()?)));
+        firsts.min_by_key(|&(fetch, index)| fetch.get_position(index))
     }
 
     pub fn find_first_needed_block(&self) -> Option<BlockId> {
-        self.fetches.iter().find_map(|fetch| {
-            let index = iter_indexes(fetch.needed.iter_words()).next()?;
-            Some(BlockId { blob_id: fetch.extent.segment_id.blob_id, index })
-        })
+        self.find_first_needed_fetch().map(|(it, index)| BlockId { blob_id: it.blob_id, index })
     }
 
     /// Returns the span of the needed blocks in the first chunk that has any; empty without one.
     pub fn find_first_needed_range(&self, chunk_size: ChunkSize) -> Range<u32> {
-        let find_blocks =
-            |it: &Fetch| it.find_unassigned_blocks(&BlockSet::default(), 0, chunk_size);
-        self.fetches.iter().find_map(find_blocks).unwrap_or_default()
-    }
-
-    /// Returns the number of admitted blocks that have not arrived.
-    pub fn count_needed_blocks(&self) -> u32 {
-        let words = self.fetches.iter().flat_map(|fetch| fetch.needed.iter_words());
-        words.map(|(_, word)| word.count_ones()).sum()
-    }
-
-    /// Returns the number of all blocks that have not arrived.
-    pub fn count_remaining_blocks(&self) -> u64 {
-        self.block_count.saturating_sub(self.admitted_count) + u64::from(self.count_needed_blocks())
+        let fetch = self.find_first_needed_fetch().map(|(fetch, _)| fetch);
+        (fetch.and_then(|it| it.find_unassigned_blocks(&BlockSet::default(), 0, chunk_size)))
+            .unwrap_or_default()
     }
 
     /// Returns the number of admitted blocks that have arrived, or were cached.
     pub fn count_arrived_blocks(&self) -> u64 {
-        self.admitted_count - u64::from(self.count_needed_blocks())
+        self.admitted_count - u64::from(self.needed_count)
     }
 
-    /// Returns how many blocks beyond the consumed ones may be fetched.
-    pub fn get_allowed_read_ahead(&self) -> u64 {
-        self.allowed_count.saturating_sub(self.consumed_count)
-    }
-
-    /// Returns the position in the stream of the admitted block at `index` of an extent.
-    pub fn get_block_position(&self, fetch_index: usize, index: u32) -> u64 {
-        let later =
-            self.fetches.range(fetch_index + 1..).map(|it| it.limit - it.extent.blocks.start);
-        self.admitted_count
-            - u64::from(later.sum::<u32>() + self.fetches[fetch_index].limit - index)
-    }
-
+    /// Returns the number of admitted blocks that are not delivered: the stream's use of memory.
     pub fn count_undelivered_blocks(&self) -> u64 {
-        self.fetches.iter().map(|fetch| u64::from(fetch.limit - fetch.cursor)).sum()
-    }
-
-    pub fn count_assigned_blocks(&self, blobs: &BTreeMap<BlobId, Blob>) -> u32 {
-        let count_in_fetch = |fetch: &Fetch| {
-            let words = blobs[&fetch.extent.segment_id.blob_id].assigned.iter_words();
-            words
-                .map(|(index, word)| (word & fetch.needed.get_word(index)).count_ones())
-                .sum::<u32>()
-        };
-        self.fetches.iter().map(count_in_fetch).sum()
+        self.admitted_count - self.delivered_count
     }
 
     /// Forgets the admitted blocks that are not delivered. They are fetched again when needed.
     pub fn discard_read_ahead(&mut self) {
-        self.admitted_count -= self.count_undelivered_blocks();
-        self.allowed_count = self.admitted_count;
+        (self.admitted_count, self.window_end) = (self.delivered_count, self.delivered_count);
+        self.needed_count = 0;
+        self.read_ahead_count = self.read_ahead_count.min(MIN_READ_AHEAD_BLOCKS);
         self.discarded_at_count = Some(self.consumed_count);
-        for fetch in &mut self.fetches {
-            fetch.limit = fetch.cursor;
-            (fetch.needed, fetch.ready) = Default::default();
-        }
+        self.fetches.iter_mut().for_each(Fetch::discard_blocks);
     }
 
     /// Records that the consumer waits, which it must not do for blocks that were discarded.
     pub fn request_batch(&mut self) {
         self.is_batch_requested = Some(true);
-        let delivered_count = self.admitted_count - self.count_undelivered_blocks();
-        let requested_count = self.consumed_count + self.read_ahead_count;
-        let min_count = requested_count.min(delivered_count + MIN_READ_AHEAD_BLOCKS);
-        self.allowed_count = self.allowed_count.max(min_count);
-    }
-
-    /// Admits blocks up to `allowed_count`, and takes those that `cache` has from there.
-    pub fn admit_blocks(&mut self, cache: &BlockCache) {
-        for fetch in &mut self.fetches {
-            let allowance = self.allowed_count.saturating_sub(self.admitted_count);
-            let count = u64::from(fetch.extent.blocks.end - fetch.limit).min(allowance) as u32;
-            let blob_id = fetch.extent.segment_id.blob_id;
-            let admitted = fetch.limit..fetch.limit + count;
-            fetch.needed.set_range(admitted.clone(), true);
-            for index in admitted {
-                if let Some(block) = cache.get_block(BlockId { blob_id, index }) {
-                    fetch.needed.remove(index);
-                    let delivered = DeliveredBlock { block: block.clone(), origin: Origin::Cache };
-                    fetch.ready.insert(index, delivered);
-                }
-            }
-            fetch.limit += count;
-            self.admitted_count += u64::from(count);
+        if self.read_ahead_count > 0 {
+            let count = self.read_ahead_count.min(MIN_READ_AHEAD_BLOCKS);
+            let start =
+                self.discarded_at_count.map_or(self.consumed_count, |_| self.delivered_count);
+            self.window_end = self.window_end.max(start + count);
         }
     }
 
-    /// Stores a verified block wherever it is needed.
-    pub fn accept_block(&mut self, now: BootTime, block_id: BlockId, delivered: &DeliveredBlock) {
-        for fetch in &mut self.fetches {
-            if fetch.contains_block(block_id) && fetch.needed.contains(block_id.index) {
-                fetch.needed.remove(block_id.index);
-                fetch.ready.insert(block_id.index, delivered.clone());
-                (self.received_count, self.received_at) = (self.received_count + 1, now);
-            }
+    /// Admits `blocks` of the fetch at `fetch_index`, of which `known` are in memory.
+    pub fn admit_blocks(
+        &mut self,
+        fetch_index: usize,
+        blocks: Range<u32>,
+        known: Vec<(u32, Block)>,
+    ) {
+        self.admitted_count += blocks.len() as u64;
+        self.needed_count += (blocks.len() - known.len()) as u32;
+        self.fetches[fetch_index].admit_blocks(blocks, known);
+    }
+
+    /// Stores a verified block wherever it is needed. Returns whether it is beyond the window, or
+    /// `None` if it is not needed.
+    pub fn accept_block(
+        &mut self,
+        now: BootTime,
+        block_id: BlockId,
+        delivered: &DeliveredBlock,
+    ) -> Option<bool> {
+        let mut is_deep = None;
+        for fetch in self.fetches.iter_mut().filter(|fetch| fetch.needs_block(block_id)) {
+            is_deep = Some(fetch.get_position(block_id.index) >= self.window_end);
+            fetch.accept_block(block_id.index, delivered.clone());
+            self.needed_count -= 1;
+            (self.received_count, self.received_at) = (self.received_count + 1, now);
         }
+        is_deep
     }
 
     /// Returns the next blocks in order, once they are worth waking the consumer for: a full batch,
-    /// the first or the last blocks, or those that have waited long enough.
-    pub fn poll_batch(&mut self, now: BootTime, length: usize) -> Option<Vec<DeliveredBlock>> {
+    /// the first or the last blocks, or those that have waited long enough. They enter `cache`.
+    pub fn poll_batch(
+        &mut self,
+        now: BootTime,
+        length: usize,
+        cache: &mut BlockCache,
+    ) -> Option<Vec<DeliveredBlock>> {
         if self.is_batch_requested == Some(false) {
             return None;
         }
         while self.batch.len() < length
-            && let Some(data) = self.pop_block()
+            && let Some(delivered) = self.pop_block(cache)
         {
-            self.batch.push(data);
+            self.batch.push(delivered);
         }
         let is_due = self.batch.len() >= length
             || self.delivered_at.is_none_or(|time| now - time >= MAX_BATCH_DELAY)
-            || self.fetches.iter().all(|fetch| fetch.needed.is_empty());
+            || self.needed_count == 0;
         (is_due && !self.batch.is_empty()).then(|| {
             self.delivered_at = Some(now);
             self.is_batch_requested = self.is_batch_requested.and(Some(false));
@@ -330,13 +276,17 @@ impl Stream {
         })
     }
 
-    fn pop_block(&mut self) -> Option<DeliveredBlock> {
-        let fetch = self.fetches.front_mut()?;
-        let data = fetch.ready.remove(&fetch.cursor)?;
-        fetch.cursor += 1;
-        if fetch.cursor == fetch.extent.blocks.end {
-            self.fetches.pop_front();
+    fn pop_block(&mut self, cache: &mut BlockCache) -> Option<DeliveredBlock> {
+        let is_next = |fetch: &Fetch| fetch.get_first_position() == self.delivered_count;
+        let fetch_index = self.fetches.iter().position(is_next)?;
+        let (block_id, delivered) = self.fetches[fetch_index].pop_block()?;
+        if self.fetches[fetch_index].is_finished() {
+            self.fetches.remove(fetch_index);
         }
-        Some(data)
+        self.delivered_count += 1;
+        if !cache.contains_block(block_id) {
+            cache.insert_block(block_id, delivered.block.clone());
+        }
+        Some(delivered)
     }
 }

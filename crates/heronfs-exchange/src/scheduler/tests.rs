@@ -276,7 +276,7 @@ fn reduced_cache_keeps_only_the_latest_blocks() {
     scenario.run_steps(10_000);
     assert!(scenario.output == scenario.content);
     let is_cached =
-        |index| scenario.scheduler.cache().get_block(BlockId { blob_id: BLOB_ID, index }).is_some();
+        |index| scenario.scheduler.get_block(BlockId { blob_id: BLOB_ID, index }).is_some();
     assert!(!is_cached(0) && is_cached(scenario.count_blocks() - 1));
 }
 

@@ -9,10 +9,11 @@ use std::time::Duration;
 
 use heronfs_proto::BootTime;
 
+use super::holder_rate::HolderRate;
 use super::rate_floor::RateFloor;
 
 const MIN_BLOCKS: f64 = 8.0;
-const MAX_BLOCKS: f64 = 384.0;
+const MAX_BLOCKS: f64 = 2048.0;
 /// The window grows for each block that was queued for less than a target, and otherwise shrinks.
 /// The target is the time for this many blocks, because every block in a queue delays its spread
 /// through a swarm. Its lower bound is above the scheduling delays of a busy host.
@@ -31,7 +32,11 @@ const MAX_TARGET_COUNT: f64 = 8.0;
 /// request costs both ends packets and wake-ups, but a long one is a burst that delays others.
 const MAX_RUN_SECONDS: f64 = 0.008;
 const MIN_RUNS_PER_WINDOW: usize = 8;
+const MIN_RUNS_PER_HOLDER: f64 = 3.0;
 const MAX_RUN_BLOCKS: usize = 16;
+/// One source gets at most this multiple of a holder's part of the window, or this many blocks.
+const MAX_SOURCE_SHARES: f64 = 1.5;
+const MIN_SOURCE_BLOCKS: f64 = 12.0;
 /// The number of requests in transit is an average over this time.
 const TRANSIT_AVERAGE_SECONDS: f64 = 0.15;
 /// The lowest transit time rises towards each higher sample by this fraction.
@@ -39,7 +44,31 @@ const MIN_TRANSIT_WEIGHT: f64 = 0.02;
 const RATE_INTERVAL: Duration = Duration::from_millis(20);
 const RATE_WEIGHT: f64 = 0.25;
 const LATENCY_WEIGHT: f64 = 0.1;
+/// A request is overdue at twice the typical latency plus this.
+const OVERDUE_MARGIN: Duration = Duration::from_millis(10);
+/// The link may have more room until its peak rate has grown by less than this factor in the time that
+/// a holder needs for this many blocks, which includes the load of a chunk.
+const PROBE_GROWTH: f64 = 1.1;
+const PROBE_BLOCKS: f64 = 192.0;
+const PROBE_GAIN: f64 = 2.0;
 const INITIAL_LATENCY: Duration = Duration::from_millis(10);
+
+/// Numbers of requested blocks.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct RequestLimits {
+    pub window_count: usize,
+    /// The most at one source. A longer queue would only make them overdue.
+    pub source_count: usize,
+    /// The length of one request: a power of two, so that runs stay aligned.
+    pub run_length: usize,
+}
+
+impl RequestLimits {
+    /// Returns whether one more request fits beside `request_count` pending blocks.
+    pub fn has_capacity(self, request_count: usize) -> bool {
+        request_count + self.run_length <= self.window_count
+    }
+}
 
 #[derive(Debug)]
 pub(super) struct Window {
@@ -55,6 +84,10 @@ pub(super) struct Window {
     min_transit_seconds: Option<f64>,
     previous_block_at: BootTime,
     crowd_expires_at: BootTime,
+    pub holders: HolderRate,
+    /// The peak rate when it last grew by [`PROBE_GROWTH`], and the holders' blocks of time since then.
+    probed_rate: f64,
+    probed_seconds: f64,
 }
 
 impl Window {
@@ -70,6 +103,9 @@ impl Window {
             min_transit_seconds: None,
             previous_block_at: BootTime::ZERO,
             crowd_expires_at: BootTime::ZERO,
+            holders: HolderRate::default(),
+            probed_rate: 0.0,
+            probed_seconds: 0.0,
         }
     }
 
@@ -96,21 +132,48 @@ impl Window {
         self.crowd_expires_at = now + CROWD_TIMEOUT;
     }
 
-    /// Returns the number of blocks in one request: a power of two, so that runs stay aligned.
-    pub fn get_run_length(&self) -> usize {
-        let block_count = (self.blocks_per_second * MAX_RUN_SECONDS) as usize;
-        let block_count = block_count.min(self.block_count() / MIN_RUNS_PER_WINDOW);
-        1 << block_count.clamp(1, MAX_RUN_BLOCKS).ilog2()
-    }
-
-    /// Returns whether one more request fits beside `request_count` pending blocks.
-    pub fn has_capacity(&self, request_count: usize) -> bool {
-        request_count + self.get_run_length() <= self.block_count()
+    pub fn get_request_limits(&self) -> RequestLimits {
+        let (window_count, holder_count) = (self.block_count(), self.count_link_holders().max(1.0));
+        let run_count = MIN_RUNS_PER_WINDOW.max((holder_count * MIN_RUNS_PER_HOLDER) as usize);
+        let run_length =
+            (window_count / run_count).min((self.blocks_per_second * MAX_RUN_SECONDS) as usize);
+        let source_count = (window_count as f64 / holder_count * MAX_SOURCE_SHARES)
+            .max(MIN_SOURCE_BLOCKS) as usize;
+        RequestLimits {
+            window_count,
+            source_count,
+            run_length: 1 << run_length.clamp(1, MAX_RUN_BLOCKS).ilog2(),
+        }
     }
 
     /// Returns the usual time from a request to its block.
     pub fn typical_latency(&self) -> Duration {
         self.latency
+    }
+
+    /// Returns the age at which a request leaves the window.
+    pub fn get_overdue_age(&self) -> Duration {
+        self.latency * 2 + OVERDUE_MARGIN
+    }
+
+    /// Returns whether blocks arrive at about the highest rate that they have had.
+    pub fn is_link_full(&self) -> bool {
+        self.blocks_per_second * PROBE_GROWTH >= self.floor.get_target_rate() && !self.is_probing()
+    }
+
+    fn is_probing(&self) -> bool {
+        self.probed_seconds < PROBE_BLOCKS * self.holders.get_block_seconds()
+    }
+
+    /// Returns the blocks per second that the link is expected to carry.
+    fn estimate_link_rate(&self) -> f64 {
+        let gain = if self.is_probing() { PROBE_GAIN } else { 1.0 };
+        self.floor.get_target_rate().max(self.blocks_per_second * gain)
+    }
+
+    /// Returns the number of typical holders that fill the link.
+    pub fn count_link_holders(&self) -> f64 {
+        self.estimate_link_rate() * self.holders.get_block_seconds()
     }
 
     /// Returns the usual interval between two blocks.
@@ -120,7 +183,7 @@ impl Window {
 
     /// Returns the time that the link needs for one block.
     pub fn get_block_seconds(&self) -> f64 {
-        let rate = self.floor.get_target_rate();
+        let rate = self.floor.get_target_rate().max(self.blocks_per_second);
         if rate > 0.0 { rate.recip() } else { INITIAL_LATENCY.as_secs_f64() / MIN_BLOCKS }
     }
 
@@ -145,6 +208,7 @@ impl Window {
         latency: Duration,
         queue_delay: Duration,
         transit_time: Duration,
+        is_full: bool,
     ) {
         // By Little's law, the average count is the transit time that accrues in each second.
         let interval = now - std::mem::replace(&mut self.previous_block_at, now);
@@ -163,13 +227,22 @@ impl Window {
         let elapsed = now - self.interval_start;
         if elapsed >= RATE_INTERVAL {
             let rate = f64::from(self.interval_block_count) / elapsed.as_secs_f64();
-            let weight = if self.blocks_per_second == 0.0 { 1.0 } else { RATE_WEIGHT };
+            let is_starting = self.is_probing() && rate > self.blocks_per_second;
+            let weight =
+                if self.blocks_per_second == 0.0 || is_starting { 1.0 } else { RATE_WEIGHT };
             self.blocks_per_second += (rate - self.blocks_per_second) * weight;
             (self.interval_start, self.interval_block_count) = (now, 0);
+            self.probed_seconds += elapsed.as_secs_f64();
+            if self.blocks_per_second > self.probed_rate * PROBE_GROWTH {
+                (self.probed_rate, self.probed_seconds) = (self.blocks_per_second, 0.0);
+            }
         }
 
         let target_seconds = self.get_target_seconds();
-        self.block_count += STEP_BLOCKS.copysign(target_seconds - queue_delay.as_secs_f64());
+        let step = STEP_BLOCKS.copysign(target_seconds - queue_delay.as_secs_f64());
+        if step < 0.0 || is_full {
+            self.block_count += step;
+        }
         if self.blocks_per_second > 0.0 {
             let min_count = self.blocks_per_second * target_seconds;
             self.block_count = self.block_count.clamp(min_count, min_count * MAX_TARGET_COUNT);
@@ -189,7 +262,13 @@ mod tests {
             let [queue_delay, transit_time] = [20, transit_millis].map(Duration::from_millis);
             for _ in 0..1000 {
                 now += Duration::from_micros(2500);
-                window.record_block(now, queue_delay + transit_time, queue_delay, transit_time);
+                window.record_block(
+                    now,
+                    queue_delay + transit_time,
+                    queue_delay,
+                    transit_time,
+                    true,
+                );
             }
             window.block_count()
         };
@@ -206,7 +285,7 @@ mod tests {
                 let (end, queue_delay) = (now + duration, Duration::from_millis(20));
                 while now < end {
                     now += Duration::from_micros(block_micros);
-                    window.record_block(now, queue_delay, queue_delay, Duration::ZERO);
+                    window.record_block(now, queue_delay, queue_delay, Duration::ZERO, true);
                 }
                 window.block_count()
             })
@@ -220,7 +299,13 @@ mod tests {
         let mut window = Window::new();
         window.floor.set_link_capacity(125_000_000);
         let round_trip = Duration::from_millis(100);
-        window.record_block(BootTime::ZERO + round_trip, round_trip, Duration::ZERO, round_trip);
+        window.record_block(
+            BootTime::ZERO + round_trip,
+            round_trip,
+            Duration::ZERO,
+            round_trip,
+            true,
+        );
         // 100 ms of 1 Gbit/s are 190 blocks.
         assert!((160..190).contains(&window.block_count()), "{window:?}");
     }

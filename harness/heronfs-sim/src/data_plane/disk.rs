@@ -86,6 +86,7 @@ impl DataPlane {
             let Some(ticket) = disk.queue.poll_start(self.now) else { break };
             let (job, finish) = disk.waiting_jobs.remove(&ticket).expect("the job was submitted");
             let duration = self.profile.get_disk_time(job.byte_count, job.is_write);
+            let duration = duration.mul_f64(self.hosts[host].disk_slowdown);
             self.traffic.peer_disk_time += duration;
             self.use_device(host, job.byte_count, duration, move |plane, catalog| {
                 if plane.hosts[host].process_number == process_number {

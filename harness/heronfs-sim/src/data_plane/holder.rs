@@ -59,8 +59,20 @@ impl DataPlane {
 
     /// Closes a connection to the holder on `host`, which has used only `blob_id`.
     pub(crate) fn disconnect_from_holder(&mut self, host: usize, id: u64, blob_id: BlobId) {
+        self.close_holder_connection(host, id, [blob_id]);
+    }
+
+    /// Closes a connection to the holder on `host`, which has used `blob_ids`.
+    pub(super) fn close_holder_connection(
+        &mut self,
+        host: usize,
+        id: u64,
+        blob_ids: impl IntoIterator<Item = BlobId>,
+    ) {
         self.hosts[host].server.clients.remove(&id);
-        self.update_provider(host, id, |provider, _| provider.close_blob(blob_id));
+        for blob_id in blob_ids {
+            self.update_provider(host, id, |provider, _| provider.close_blob(blob_id));
+        }
         self.hosts[host].server.holder.close_connection(id);
     }
 

@@ -19,6 +19,14 @@ pub(super) struct Host {
     pub process_number: u32,
     /// The queue that other traffic keeps on the uplink.
     pub uplink_delay: Duration,
+    /// The rate of both links, as a multiple of the profile's.
+    pub link_factor: u32,
+    /// The time of a packet on the uplink is multiplied by this.
+    pub uplink_slowdown: u32,
+    /// The time of a disk job is multiplied by this.
+    pub disk_slowdown: f64,
+    /// The reader that serves the jobs of this host, once it has had one.
+    pub peer_reader: Option<usize>,
     /// The uplink and the downlink.
     pub links: [Link; 2],
     pub disk: Disk,
@@ -39,6 +47,10 @@ impl DataPlane {
             off_at: None,
             process_number: 0,
             uplink_delay: Duration::ZERO,
+            link_factor: 1,
+            uplink_slowdown: 1,
+            disk_slowdown: 1.0,
+            peer_reader: None,
             links: Default::default(),
             disk: Disk::default(),
             server: BlockServer::default(),
@@ -56,6 +68,21 @@ impl DataPlane {
     /// Adds `delay` to everything that `host` sends.
     pub fn delay_uplink(&mut self, host: usize, delay: Duration) {
         self.hosts[host].uplink_delay = delay;
+    }
+
+    /// Gives `host` a link with `factor` times the profile's rate.
+    pub fn set_link_factor(&mut self, host: usize, factor: u32) {
+        self.hosts[host].link_factor = factor;
+    }
+
+    /// Makes the disk of `host` take `factor` times the profile's time.
+    pub fn set_disk_slowdown(&mut self, host: usize, factor: f64) {
+        self.hosts[host].disk_slowdown = factor;
+    }
+
+    /// Divides the rate at which `host` sends to schedulers by `divisor`, after `delay`.
+    pub fn throttle_uplink(&mut self, host: usize, delay: Duration, divisor: u32) {
+        self.schedule(self.now + delay, move |plane| plane.hosts[host].uplink_slowdown = divisor);
     }
 
     pub(crate) fn start_peer(&mut self, host: usize) {

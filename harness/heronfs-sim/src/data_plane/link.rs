@@ -132,11 +132,12 @@ impl DataPlane {
     /// Returns the link at `hop` between two hosts, and its capacity in host links.
     pub(super) fn get_link(&mut self, from: usize, to: usize, hop: usize) -> (&mut Link, u32) {
         let link_count = self.profile.zone_link_count.unwrap_or(1);
+        let [from_factor, to_factor] = [from, to].map(|host| self.hosts[host].link_factor);
         match hop {
-            FIRST_HOP => (&mut self.hosts[from].links[Send as usize], 1),
+            FIRST_HOP => (&mut self.hosts[from].links[Send as usize], from_factor),
             1 => (&mut self.zones[self.hosts[from].zone][Send as usize], link_count),
             2 => (&mut self.zones[self.hosts[to].zone][Receive as usize], link_count),
-            _ => (&mut self.hosts[to].links[Receive as usize], 1),
+            _ => (&mut self.hosts[to].links[Receive as usize], to_factor),
         }
     }
 

@@ -7,6 +7,7 @@ mod chunk_reader;
 mod disk;
 mod holder;
 mod host;
+mod job;
 mod link;
 mod profile;
 mod pulls;
@@ -24,11 +25,11 @@ use rand_chacha::ChaCha8Rng;
 use self::chunk_reader::ChunkReader;
 pub(crate) use self::holder::HolderClient;
 use self::host::Host;
+pub use self::job::{FinishedRead, ReadRequest};
 use self::link::Link;
 pub use self::profile::Profile;
 use self::pulls::Pulls;
 pub(crate) use self::pulls::{Transfer, TransferOutcome};
-pub use self::reader::FinishedRead;
 use self::reader::Reader;
 use self::source::Connection;
 use crate::HostId;
@@ -52,6 +53,8 @@ pub trait Catalog {
 pub struct Traffic {
     /// The blocks that holders sent to schedulers.
     pub holder_block_count: u64,
+    /// The blocks that schedulers received, duplicates included.
+    pub received_block_count: u64,
     /// The blocks that schedulers received from another zone.
     pub cross_zone_block_count: u64,
     /// The blocks that holders read from their disks.

@@ -1,11 +1,11 @@
 //! The connections between readers and the product's sessions, at holders and at sharing readers.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use heronfs_exchange::{BlockProvider, Reply, Scheduler, Session, SourceId};
-use heronfs_proto::BootTime;
 use heronfs_proto::read::{BlockHeader, ReaderMessage};
+use heronfs_proto::{BlobId, BootTime};
 
 use super::tcp::Flow;
 use super::{DataPlane, HolderClient};
@@ -18,7 +18,7 @@ pub(super) struct Connection {
     pub is_closed: bool,
     pub flow: Flow,
     reader: usize,
-    file_index: usize,
+    opened_blob_ids: BTreeSet<BlobId>,
     source_id: SourceId,
     /// `None` for a holder.
     source_reader: Option<usize>,
@@ -59,7 +59,6 @@ impl DataPlane {
             })
         };
         self.connections.push(Connection {
-            file_index: self.readers[id].as_ref().map_or(0, |reader| reader.file_index),
             holder_connection_id,
             session: uplink.map(Session::new),
             reader_host: host,
@@ -83,10 +82,11 @@ impl DataPlane {
 
     pub(super) fn close_connection(&mut self, index: usize) {
         let connection = &mut self.connections[index];
-        let Connection { file_index, source_host, holder_connection_id: id, .. } = *connection;
+        let Connection { source_host, holder_connection_id: id, .. } = *connection;
         connection.is_closed = true;
         if connection.session.take().is_some() && connection.source_reader.is_none() {
-            self.disconnect_from_holder(source_host, id, self.files[file_index].0);
+            let blob_ids = std::mem::take(&mut connection.opened_blob_ids);
+            self.close_holder_connection(source_host, id, blob_ids);
         }
     }
 
@@ -116,6 +116,9 @@ impl DataPlane {
         let Connection { reader_host, source_host, last_request_at, .. } = self.connections[index];
         let arrival = last_request_at.max(self.now + self.get_delay(reader_host, source_host));
         self.connections[index].last_request_at = arrival;
+        if let ReaderMessage::Open { blob_id, .. } = message {
+            self.connections[index].opened_blob_ids.insert(blob_id);
+        }
         self.schedule_on_host(source_host, arrival, move |plane| {
             plane.update_session(index, |session, provider, now| {
                 session.handle_message(now, provider, message).expect("a reader keeps the limits")
@@ -202,6 +205,7 @@ impl DataPlane {
                 let (header, data) = connection.written.pop_front().expect("the block was written");
                 let header_received_at = connection.header_received_at.take().expect("set above");
                 let received = hash_received_block(header, header_received_at, data);
+                plane.traffic.received_block_count += 1;
                 plane.traffic.holder_block_count += u64::from(connection.source_reader.is_none());
                 plane.traffic.cross_zone_block_count +=
                     u64::from(plane.hosts[reader_host].zone != plane.hosts[source_host].zone);

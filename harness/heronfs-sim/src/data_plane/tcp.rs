@@ -60,7 +60,8 @@ impl DataPlane {
         if self.is_off(from) {
             return;
         }
-        let (now, packet_time) = (self.now, block_time / packets_per_block as u32);
+        let slowdown = if hop == FIRST_HOP { self.hosts[from].uplink_slowdown } else { 1 };
+        let (now, packet_time) = (self.now, block_time * slowdown / packets_per_block as u32);
         let next_hop = self.list_hops(from, to).iter().copied().find(|&next| next > hop);
         let (link, link_count) = self.get_link(from, to, hop);
         let is_visible_queue = hop == FIRST_HOP && packets_per_socket < u32::MAX;

@@ -2,6 +2,7 @@
 
 mod clients;
 mod counted_copies;
+mod fast_reads;
 mod fixture;
 mod hosts;
 mod index;

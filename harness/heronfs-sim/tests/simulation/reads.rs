@@ -6,22 +6,28 @@ use heronfs_proto::{BlobId, ChunkBitmap, ChunkId, SegmentId, VolumeId};
 use heronfs_sim::data_plane::{Catalog, DataPlane, FinishedRead, Profile};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
+use rayon::prelude::*;
 
-const SEGMENT_BLOCKS: u32 = 4096;
+pub const SEGMENT_BLOCKS: u32 = 4096;
 const SCENARIO_TIMEOUT: Duration = Duration::from_secs(86_400);
 
 /// The hosts that hold each segment of each file.
 #[derive(Default)]
-struct Placement(Vec<Vec<Vec<usize>>>);
+pub struct Placement(Vec<Vec<Vec<usize>>>);
 
 impl Placement {
-    fn add_file(&mut self, plane: &mut DataPlane, block_count: u32, holder_hosts: Vec<Vec<usize>>) {
+    pub fn add_file(
+        &mut self,
+        plane: &mut DataPlane,
+        block_count: u32,
+        holder_hosts: Vec<Vec<usize>>,
+    ) {
         let blob_id = BlobId { volume_id: VolumeId(1), epoch: 0, sequence: self.0.len() as u64 };
         plane.files.push((blob_id, block_count));
         self.0.push(holder_hosts);
     }
 
-    fn finish_next_read(&self, plane: &mut DataPlane) -> FinishedRead {
+    pub fn finish_next_read(&self, plane: &mut DataPlane) -> FinishedRead {
         loop {
             if let Some(read) = plane.finished_reads.pop_front() {
                 return read;
@@ -42,7 +48,12 @@ impl Catalog for Placement {
     }
 }
 
-fn create_plane(profile: Profile, host_count: usize, zone_count: usize, seed: u64) -> DataPlane {
+pub fn create_plane(
+    profile: Profile,
+    host_count: usize,
+    zone_count: usize,
+    seed: u64,
+) -> DataPlane {
     let mut plane = DataPlane::new(profile, seed);
     (0..host_count).for_each(|host| plane.add_host(&(host % zone_count).to_string()));
     plane
@@ -182,11 +193,11 @@ impl MassShutdown {
     }
 }
 
-fn find_worst(slowdowns: Vec<f64>) -> f64 {
+pub fn find_worst(slowdowns: Vec<f64>) -> f64 {
     slowdowns.into_iter().fold(0.0, f64::max)
 }
 
-fn get_disk_ratio(plane: &DataPlane) -> f64 {
+pub fn get_disk_ratio(plane: &DataPlane) -> f64 {
     plane.traffic.disk_block_count as f64 / plane.traffic.delivered_block_count as f64
 }
 
@@ -244,31 +255,41 @@ fn readers_keep_their_rate_behind_a_full_uplink() {
     assert!(worst_slowdown < 1.25, "the slowest reader had {worst_slowdown}");
 }
 
+/// Returns whether `name` contains one of the words in `$SCENARIOS`, or that is not set.
+pub fn is_selected(name: &str) -> bool {
+    std::env::var("SCENARIOS").unwrap_or_default().split(' ').any(|word| name.contains(word))
+}
+
 /// Prints a row for each scenario whose name matches one of the words in `$SCENARIOS`, or for all.
 #[test]
 #[ignore = "a benchmark: cargo test --release -p heronfs-sim report_slowdowns -- --ignored --nocapture"]
 fn report_slowdowns() {
-    let words = std::env::var("SCENARIOS").unwrap_or_default();
-    let report = |name: String, seed_count: u64, run: &dyn Fn(u64) -> (DataPlane, Vec<f64>)| {
-        if !words.split(' ').any(|word| name.contains(word)) {
-            return;
-        }
-        let (mut slowdowns, mut crossing_count) = (Vec::new(), 0);
-        let (mut disk_ratio, mut owner_count) = (0.0, 0.0);
-        for (plane, run_slowdowns) in (0..seed_count).map(run) {
-            slowdowns.extend(run_slowdowns);
-            crossing_count += plane.traffic.cross_zone_block_count;
-            disk_ratio += get_disk_ratio(&plane) / seed_count as f64;
-            owner_count += count_owner_disks(&plane) / seed_count as f64;
-        }
-        slowdowns.sort_by(f64::total_cmp);
-        let [p50, p99] = [50, 99].map(|percent| slowdowns[slowdowns.len() * percent / 100]);
-        let crossing_count = crossing_count / slowdowns.len() as u64;
-        println!(
-            "{name}: p50 {p50:.3}, p99 {p99:.3}, {disk_ratio:.2} disk bytes per byte, \
+    let report =
+        |name: String, seed_count: u64, run: &(dyn Fn(u64) -> (DataPlane, Vec<f64>) + Sync)| {
+            if !is_selected(&name) {
+                return;
+            }
+            let run_seed = |seed| {
+                let (plane, slowdowns) = run(seed);
+                (plane.traffic, get_disk_ratio(&plane), count_owner_disks(&plane), slowdowns)
+            };
+            let (mut slowdowns, mut crossing_count) = (Vec::new(), 0);
+            let (mut disk_ratio, mut owner_count) = (0.0, 0.0);
+            let results: Vec<_> = (0..seed_count).into_par_iter().map(run_seed).collect();
+            for (traffic, run_disk_ratio, run_owner_count, run_slowdowns) in results {
+                slowdowns.extend(run_slowdowns);
+                crossing_count += traffic.cross_zone_block_count;
+                disk_ratio += run_disk_ratio / seed_count as f64;
+                owner_count += run_owner_count / seed_count as f64;
+            }
+            slowdowns.sort_by(f64::total_cmp);
+            let [p50, p99] = [50, 99].map(|percent| slowdowns[slowdowns.len() * percent / 100]);
+            let crossing_count = crossing_count / slowdowns.len() as u64;
+            println!(
+                "{name}: p50 {p50:.3}, p99 {p99:.3}, {disk_ratio:.2} disk bytes per byte, \
              {crossing_count} blocks of a read cross zones, owners get {owner_count:.1} disks"
-        );
-    };
+            );
+        };
     let flash = Crowd { block_count: 4096, ..Crowd::FLASH };
     let short_reads = MassShutdown {
         host_count: 100,

@@ -14,8 +14,7 @@ use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use heronfs_exchange::{
-    Block, BlockId, BlockStream, DeliveredBlock, Extent, MAX_READ_AHEAD_BLOCKS, Scheduler,
-    StreamEvent,
+    Block, BlockId, BlockStream, DeliveredBlock, Extent, Scheduler, StreamEvent,
 };
 use heronfs_proto::Identity;
 use tokio::io::BufReader;
@@ -50,6 +49,8 @@ struct Run {
 #[derive(Default)]
 struct State {
     limits: Limits,
+    /// The latest [`BlockStream::get_horizon`].
+    horizon: u64,
     unplanned_extents: VecDeque<Extent>,
     runs: VecDeque<Run>,
     /// The stored runs, before and after their preparation.
@@ -76,7 +77,7 @@ impl State {
     }
 
     fn get_read_ahead_count(&self) -> u64 {
-        self.limits.fetch_count.saturating_sub(self.sent_count).min(MAX_READ_AHEAD_BLOCKS)
+        self.limits.fetch_count.saturating_sub(self.sent_count).min(self.horizon)
     }
 }
 
@@ -111,9 +112,9 @@ pub(super) async fn serve_stream(
         client,
         is_long,
         is_warming,
+        state: watch::Sender::new(State { horizon: fetch.get_horizon(), ..State::default() }),
         fetch,
         has_progressed: AtomicBool::new(false),
-        state: Default::default(),
     };
     let mut sender = Sender { stream: &stream, writer, shared_records };
     let result = tokio::select! {
@@ -229,7 +230,9 @@ impl Stream<'_> {
             // The blocks of a stalled client stay in the exchange, which limits their total.
             self.wait_until(|state| state.fetched_blocks.len() < MAX_BATCH_BLOCKS).await;
             let blocks = self.receive_batch(&self.fetch).await?;
+            let horizon = self.fetch.get_horizon();
             let identified_blocks: Vec<_> = self.update_state(|state| {
+                state.horizon = horizon;
                 let block_ids = state.missing_ids.drain(..blocks.len());
                 block_ids.zip(blocks.iter().map(|delivered| delivered.block.clone())).collect()
             });

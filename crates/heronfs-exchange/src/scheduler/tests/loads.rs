@@ -1,7 +1,6 @@
 //! The assignment of chunks to holders, and the order in which their blocks are requested.
 
 use super::*;
-use crate::scheduler::deadlines::get_deadline_factor;
 
 impl Scenario {
     /// Six holders, each in its own zone, announce disk reads of 200 ms.
@@ -17,7 +16,7 @@ fn only_a_warm_blob_with_a_large_window_is_striped() {
         if has_large_window {
             let (window, round_trip) = (&mut scenario.scheduler.window, Duration::from_millis(10));
             window.floor.set_link_capacity(10_000_000_000);
-            window.record_block(BootTime::ZERO, round_trip, Duration::ZERO, round_trip);
+            window.record_block(BootTime::ZERO, round_trip, Duration::ZERO, round_trip, true);
         }
         // The loads of the first chunk show whether the blob is warm.
         scenario.start_read(64);
@@ -69,10 +68,13 @@ fn short_read_is_hedged_only_without_a_read_ahead_that_needs_its_blocks() {
 #[test]
 fn source_costs_less_with_earlier_blocks_and_with_more_blocks() {
     let scenario = Scenario::with_slow_disks();
-    let stream = &scenario.scheduler.streams[&scenario.stream_id];
+    let (scheduler, stream) =
+        (&scenario.scheduler, &scenario.scheduler.streams[&scenario.stream_id]);
+    let (fetch, deadlines) = (&stream.fetches[0], scheduler.get_deadlines(stream));
     let get_factor = |word_indexes: &[u32], pending_count| {
+        let deadlines = deadlines.align_clock(pending_count, f64::MAX, f64::MAX);
         let words = word_indexes.iter().map(|&index| (index, u64::MAX));
-        get_deadline_factor(stream, 0, words, pending_count)
+        deadlines.get_cost_factor(fetch, scheduler.get_segment(fetch), words)
     };
     assert!(get_factor(&[0], 0) < get_factor(&[4], 0));
     assert!(get_factor(&[3, 4], 0) < get_factor(&[3], 0));

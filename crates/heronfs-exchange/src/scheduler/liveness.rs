@@ -4,6 +4,7 @@
 //! the next request. A stream that only queues behind other blocks makes progress, so its consumer
 //! times out only if no source of that block does.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -22,6 +23,10 @@ const LOAD_TIMEOUT: Duration = Duration::from_secs(5);
 /// The segment of an awaited block without a source is looked up at least this often, even while its
 /// other blocks arrive.
 const LOOKUP_INTERVAL: Duration = Duration::from_secs(2);
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
+/// A new connection to a host that is merely busy would only add to its handshakes.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The first block of a stream that is admitted and has not arrived.
 #[derive(Clone, Copy, Debug)]
@@ -165,7 +170,7 @@ impl Scheduler {
 
     /// Requests the stalled blocks while the window has room, the longest wait first.
     pub(super) fn request_stalled_blocks(&mut self, now: BootTime) {
-        while self.window.has_capacity(self.window_request_count)
+        while self.window.get_request_limits().has_capacity(self.window_request_count)
             && let Some((stream_id, block_id)) = self.stalled_ids.pop_front()
         {
             let BlockId { blob_id, index } = block_id;
@@ -176,6 +181,30 @@ impl Scheduler {
             {
                 self.request_blocks(now, source_id, blob_id, index..index + 1);
             }
+        }
+    }
+
+    pub(super) fn drop_silent_sources(&mut self, now: BootTime) {
+        let silence_timeout = SILENCE_TIMEOUT + self.window.typical_latency() * 4;
+        let loads = self.loading_blob_ids.iter().filter_map(|id| self.blobs.get(id));
+        let unanswered_ids: BTreeSet<_> = (loads.flat_map(|blob| &blob.loads))
+            .filter(|load| !load.is_loaded && now - load.ready_at > silence_timeout)
+            .map(|load| load.source_id)
+            .collect();
+        let silent_ids: Vec<_> = (self.sources.iter())
+            .filter(|(id, source)| match (source.is_connected, source.is_reachable) {
+                (true, _) => {
+                    now - source.heard_at > silence_timeout
+                        && (source.get_silence(now) > silence_timeout
+                            || unanswered_ids.contains(id))
+                }
+                (false, true) => now - source.active_at > HANDSHAKE_TIMEOUT,
+                (false, false) => now - source.active_at > CONNECT_TIMEOUT,
+            })
+            .map(|(&source_id, _)| source_id)
+            .collect();
+        for source_id in silent_ids {
+            self.fail_source(now, source_id);
         }
     }
 }

@@ -1,0 +1,174 @@
+//! Derives the limits of each stream from one figure: how many holders it takes to fill the link.
+//!
+//! Those holders need loaded chunks, which sets the number of loads. A segment with few holders takes
+//! that many times its time on the link, which sets the memory for the blocks that arrive meanwhile,
+//! and how far ahead the segments must be known.
+
+use std::time::Duration;
+
+use heronfs_proto::{BootTime, CHUNKS_PER_SEGMENT};
+
+use super::Scheduler;
+use super::stream::Stream;
+
+/// A consumer permits at most this much read-ahead: 4 GiB.
+pub const MAX_READ_AHEAD_BLOCKS: u64 = 65_536;
+/// The *window* of a stream, whose blocks are all fetched: 64 MiB. That hides an index election or a
+/// stalled block for 2.8 s at 200 Mbit/s, and leaves a swarm room to spread its requests.
+pub const MAX_WINDOW_BLOCKS: u64 = 1024;
+/// The windows of all streams share this much, so that the cache can hold all of them.
+pub(super) const TOTAL_WINDOW_BLOCKS: u64 = 1536;
+pub(super) const MIN_READ_AHEAD_BLOCKS: u64 = 16;
+/// A stream has loads of this many blocks at least. Fewer leave too few connections where one cannot
+/// fill the link, and more would be assigned with older knowledge of the holders' queues.
+pub(super) const MIN_ASSIGNED_BLOCKS: u32 = 512;
+/// A holder sends one load while its disk reads the next. The third is the reserve.
+const LOADS_PER_HOLDER: f64 = 3.0;
+/// The memory keeps the link full while a segment has only this many holders.
+const MIN_SEGMENT_HOLDERS: f64 = 2.0;
+/// A link that fewer holders fill needs no more than the windows.
+pub(super) const MIN_DEEP_HOLDERS: f64 = 3.0;
+/// Bounds the lookups and the connections of a stream.
+pub(super) const MAX_HORIZON_SEGMENTS: usize = 32;
+/// The consumer gets up to 1 MiB at a time, because each wake-up costs as much as a block.
+const BATCH_BLOCKS: usize = 16;
+/// Batches become shorter beyond this many long streams, because a stalled consumer keeps its own.
+const MAX_FULL_BATCH_STREAMS: usize = 16;
+/// Above the total, a stream whose consumer has been inactive for this long gives up its blocks.
+const STALL_TIMEOUT: Duration = Duration::from_millis(100);
+/// A stream has a part of the total until its consumer has been inactive for this long.
+const SHARE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// What the streams of a scheduler share.
+#[derive(Debug)]
+pub(super) struct Budget {
+    /// The most blocks that all streams together may keep.
+    pub memory_limit: u64,
+    /// The long streams, and those of them with an active consumer.
+    long_count: usize,
+    active_count: u64,
+    updated_at: BootTime,
+}
+
+impl Budget {
+    pub fn new() -> Self {
+        let (long_count, active_count, updated_at) = Default::default();
+        Self { memory_limit: MAX_READ_AHEAD_BLOCKS, long_count, active_count, updated_at }
+    }
+
+    pub fn add_long_stream(&mut self) {
+        self.long_count += 1;
+        self.active_count += 1;
+    }
+
+    pub fn remove_long_stream(&mut self) {
+        self.active_count = self.active_count.saturating_sub(1);
+    }
+
+    pub fn get_batch_length(&self) -> usize {
+        (BATCH_BLOCKS * MAX_FULL_BATCH_STREAMS / self.long_count.max(1)).clamp(1, BATCH_BLOCKS)
+    }
+
+    /// Returns the number of streams that share the link and the memory.
+    pub fn count_shares(&self) -> u64 {
+        self.active_count.max(1)
+    }
+
+    /// Returns the length of each stream's window.
+    pub fn get_window_count(&self) -> u64 {
+        (TOTAL_WINDOW_BLOCKS / self.count_shares()).clamp(MIN_READ_AHEAD_BLOCKS, MAX_WINDOW_BLOCKS)
+    }
+}
+
+impl Scheduler {
+    /// Returns the number of holders that fill one stream's share of the link.
+    fn count_stream_holders(&self) -> f64 {
+        self.window.count_link_holders() / self.budget.count_shares() as f64
+    }
+
+    fn count_segment_blocks(&self) -> f64 {
+        f64::from(self.chunk_size.block_count() * CHUNKS_PER_SEGMENT)
+    }
+
+    /// Returns the time of one block at one stream's share of the link.
+    pub(super) fn get_stream_block_seconds(&self) -> f64 {
+        self.window.get_block_seconds() * self.budget.count_shares() as f64
+    }
+
+    /// Returns the number of blocks that a stream needs in loads of `load_length` blocks.
+    pub(super) fn count_load_blocks(&self, load_length: u32) -> u32 {
+        (self.count_stream_holders() * LOADS_PER_HOLDER * f64::from(load_length)) as u32
+    }
+
+    /// Returns the number of blocks that all streams together may keep for their consumers.
+    fn get_total_memory_count(&self) -> u64 {
+        let segment_count =
+            (self.window.count_link_holders() - MIN_DEEP_HOLDERS) / MIN_SEGMENT_HOLDERS;
+        let deep_count = TOTAL_WINDOW_BLOCKS + (segment_count * self.count_segment_blocks()) as u64;
+        deep_count.min(self.budget.memory_limit).max(TOTAL_WINDOW_BLOCKS)
+    }
+
+    /// Returns the number of blocks that `stream` may keep for its consumer.
+    pub(super) fn get_memory_count(&self, stream: &Stream) -> u64 {
+        let deep_count = self.get_total_memory_count() - TOTAL_WINDOW_BLOCKS;
+        let count = self.budget.get_window_count() + deep_count / self.budget.count_shares();
+        count.min(stream.read_ahead_count)
+    }
+
+    /// Returns how far beyond its consumed blocks a stream should know its extents.
+    pub fn get_horizon(&self) -> u64 {
+        if self.get_total_memory_count() == TOTAL_WINDOW_BLOCKS {
+            return MAX_WINDOW_BLOCKS;
+        }
+        let segment_count = self.count_stream_holders().min(MAX_HORIZON_SEGMENTS as f64);
+        ((segment_count * self.count_segment_blocks()) as u64)
+            .clamp(MAX_WINDOW_BLOCKS, MAX_READ_AHEAD_BLOCKS)
+    }
+
+    /// Returns the position before which `stream` may look up segments and fetch blocks.
+    pub(super) fn get_horizon_end(&self, stream: &Stream) -> u64 {
+        match self.get_memory_count(stream) > self.budget.get_window_count() {
+            true => stream.consumed_count + self.get_horizon().min(stream.read_ahead_count),
+            false => stream.window_end,
+        }
+    }
+
+    /// Returns whether `stream` may admit a chunk beyond its window.
+    pub(super) fn can_read_deep(&self, now: BootTime, stream: &Stream) -> bool {
+        let block_count =
+            stream.count_undelivered_blocks() + u64::from(self.chunk_size.block_count());
+        let (window_count, seconds) =
+            (self.budget.get_window_count(), self.get_stream_block_seconds());
+        block_count <= self.get_memory_count(stream)
+            && stream.is_consumer_faster(now, seconds, window_count)
+    }
+
+    /// Counts the streams, and takes the blocks above the total from stalled consumers.
+    pub(super) fn divide_budget(&mut self, now: BootTime) {
+        if now - self.budget.updated_at < STALL_TIMEOUT {
+            return;
+        }
+        let max_count = self.get_total_memory_count();
+        let mut streams: Vec<_> =
+            self.streams.values_mut().chain(self.idle_streams.values_mut()).collect();
+        let long_streams = streams.iter().filter(|it| it.is_long && !it.fetches.is_empty());
+        let is_active = |stream: &&&mut Stream| stream.get_idle_time(now) < SHARE_TIMEOUT;
+        self.budget = Budget {
+            long_count: long_streams.clone().count(),
+            active_count: long_streams.filter(is_active).count() as u64,
+            updated_at: now,
+            ..self.budget
+        };
+        let mut total_count: u64 = streams.iter().map(|it| it.count_undelivered_blocks()).sum();
+        streams.retain(|it| {
+            it.count_undelivered_blocks() > 0 && it.get_idle_time(now) >= STALL_TIMEOUT
+        });
+        streams.sort_by_key(|stream| stream.get_idle_time(now));
+        while total_count > max_count
+            && let Some(stream) = streams.pop()
+        {
+            total_count -= stream.count_undelivered_blocks();
+            stream.discard_read_ahead();
+        }
+    }
+}

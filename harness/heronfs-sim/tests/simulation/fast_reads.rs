@@ -1,0 +1,300 @@
+//! Readers whose links are many times those of the holders, with files of 1 to 4 GiB on cold disks.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use heronfs_sim::data_plane::{DataPlane, Profile, ReadRequest};
+use rand::RngExt;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rayon::prelude::*;
+
+use crate::reads::{
+    Placement, SEGMENT_BLOCKS, create_plane, find_worst, get_disk_ratio, is_selected,
+};
+
+const GIB_BLOCKS: u32 = 16_384;
+const BLOCKS_PER_MIB: u64 = 16;
+const COPY_COUNT: usize = 6;
+/// A disk's time for a chunk, relative to the link's: 150 MiB/s beside 1 Gbit/s.
+const DISK_FACTOR: f64 = 0.76;
+
+/// Closed-loop jobs on fast hosts, while holders power off or become slow.
+#[derive(Clone)]
+struct FastReaders {
+    profile: Profile,
+    holder_count: usize,
+    zone_count: usize,
+    fast_host_count: usize,
+    link_factor: u32,
+    jobs_per_host: usize,
+    reads_per_job: usize,
+    /// Further readers, each with a holder's link and one job that reads ranges of 256 MiB.
+    slow_host_count: usize,
+    /// With `None`, each read has a file of its own.
+    file_count: Option<usize>,
+    file_blocks: Range<u32>,
+    stripe_width: u32,
+    /// The consumer stops after this many blocks.
+    max_block_count: u64,
+    /// The consumer's rate, as a multiple of the link's.
+    consumer_factor: f64,
+    uses_peer: bool,
+    off_fraction: f64,
+    /// The faults are spread over this many reads, of which the first half precedes the jobs.
+    fault_period_factor: u32,
+    /// Each segment keeps this many holders that stay on.
+    min_live_count: usize,
+    /// The fraction of the holders whose uplink falls to 5%, and of those whose disk stalls for 5 s.
+    throttled_fraction: f64,
+    disk_slowdowns: &'static [f64],
+}
+
+#[derive(Default)]
+struct Figures {
+    /// Relative to an equal part of the host's link for each job.
+    slowdowns: Vec<f64>,
+    slow_host_slowdowns: Vec<f64>,
+    peak_mib: u64,
+    disk_ratio: f64,
+    /// The blocks that crossed the readers' links, for each one that was consumed.
+    link_ratio: f64,
+}
+
+impl FastReaders {
+    fn create_night() -> Self {
+        Self {
+            profile: Profile::GIGABIT.with_disks(DISK_FACTOR),
+            holder_count: 400,
+            zone_count: 1,
+            fast_host_count: 3,
+            link_factor: 10,
+            jobs_per_host: 1,
+            reads_per_job: 4,
+            slow_host_count: 0,
+            file_count: None,
+            file_blocks: GIB_BLOCKS..GIB_BLOCKS * 3 / 2,
+            stripe_width: 1,
+            max_block_count: u64::MAX,
+            consumer_factor: 4.0,
+            uses_peer: false,
+            off_fraction: 0.2,
+            fault_period_factor: 10,
+            min_live_count: 3,
+            throttled_fraction: 0.0,
+            disk_slowdowns: &[1.0],
+        }
+    }
+
+    fn run_reads(&self, seed: u64) -> Figures {
+        let reader_count = self.fast_host_count + self.slow_host_count;
+        let holders = reader_count..reader_count + self.holder_count;
+        let mut plane = create_plane(self.profile, holders.end, self.zone_count, seed);
+        (0..self.fast_host_count).for_each(|host| plane.set_link_factor(host, self.link_factor));
+        let block_time = self.profile.block_time / self.link_factor;
+        let read_time = block_time * self.file_blocks.start * self.jobs_per_host as u32;
+        let count_holders = |fraction| (self.holder_count as f64 * fraction) as usize;
+        let off_hosts = holders.clone().sample(&mut plane.rng, count_holders(self.off_fraction));
+        let fault_period = read_time * self.fault_period_factor;
+        for host in holders.clone() {
+            let slowdown = *self.disk_slowdowns.choose(&mut plane.rng).expect("a disk has a speed");
+            plane.set_disk_slowdown(host, slowdown);
+            let delay = fault_period.mul_f64(plane.rng.random()).saturating_sub(fault_period / 2);
+            if off_hosts.contains(&host) {
+                plane.power_off(host, delay);
+            } else if plane.rng.random_bool(self.throttled_fraction) {
+                plane.throttle_uplink(host, delay, 20);
+            } else if plane.rng.random_bool(self.throttled_fraction) {
+                plane.stall_disk(host, delay, Duration::from_secs(5));
+            }
+        }
+        let job_count = self.fast_host_count * self.jobs_per_host;
+        let read_count = job_count * self.reads_per_job;
+        let file_count = self.file_count.unwrap_or(read_count);
+        let mut placement = Placement::default();
+        for _ in 0..file_count {
+            let block_count = plane.rng.random_range(self.file_blocks.clone());
+            let count_live =
+                |hosts: &[usize]| hosts.iter().filter(|it| !off_hosts.contains(it)).count();
+            let holder_hosts =
+                std::iter::repeat_with(|| holders.clone().sample(&mut plane.rng, COPY_COUNT))
+                    .filter(|hosts| count_live(hosts) >= self.min_live_count)
+                    .take(block_count.div_ceil(SEGMENT_BLOCKS) as usize)
+                    .collect();
+            placement.add_file(&mut plane, block_count, holder_hosts);
+        }
+
+        let mut file_indexes = (0..file_count).cycle();
+        let mut start_job = |plane: &mut DataPlane, host, max_delay: Duration| {
+            let request = if host < self.fast_host_count {
+                ReadRequest {
+                    stripe_width: self.stripe_width,
+                    max_block_count: self.max_block_count,
+                    consume_time: block_time.div_f64(self.consumer_factor),
+                    uses_peer: self.uses_peer,
+                    ..ReadRequest::new(host, file_indexes.next().expect("the cycle is endless"))
+                }
+            } else {
+                let start = plane.rng.random_range(0..4) * SEGMENT_BLOCKS;
+                let file_index = plane.rng.random_range(0..file_count);
+                ReadRequest {
+                    blocks: start..start + SEGMENT_BLOCKS,
+                    ..ReadRequest::new(host, file_index)
+                }
+            };
+            let delay = max_delay.mul_f64(plane.rng.random());
+            plane.start_job(request, delay);
+        };
+        let fast_hosts = (0..job_count).map(|job| job % self.fast_host_count);
+        for host in fast_hosts.chain(self.fast_host_count..reader_count) {
+            start_job(&mut plane, host, read_time / 4);
+        }
+        let mut figures = Figures::default();
+        while figures.slowdowns.len() < read_count {
+            let read = placement.finish_next_read(&mut plane);
+            if read.host < self.fast_host_count {
+                figures.slowdowns.push(read.slowdown / self.jobs_per_host as f64);
+                figures.peak_mib = figures.peak_mib.max(read.peak_block_count / BLOCKS_PER_MIB);
+            } else {
+                figures.slow_host_slowdowns.push(read.slowdown);
+            }
+            if figures.slowdowns.len() + job_count <= read_count
+                || read.host >= self.fast_host_count
+            {
+                start_job(&mut plane, read.host, Duration::from_millis(10));
+            }
+        }
+        let traffic = plane.traffic;
+        figures.disk_ratio = get_disk_ratio(&plane);
+        figures.link_ratio =
+            traffic.received_block_count as f64 / traffic.delivered_block_count as f64;
+        figures
+    }
+}
+
+fn list_scenarios() -> Vec<(&'static str, FastReaders)> {
+    let night = FastReaders::create_night();
+    let from_night = |change: &dyn Fn(&mut FastReaders)| {
+        let mut scenario = night.clone();
+        change(&mut scenario);
+        scenario
+    };
+    let large_files = 2 * GIB_BLOCKS..4 * GIB_BLOCKS;
+    vec![
+        ("calm", from_night(&|it| it.off_fraction = 0.0)),
+        ("night", night.clone()),
+        ("sudden", from_night(&|it| it.fault_period_factor = 3)),
+        ("peer", from_night(&|it| it.uses_peer = true)),
+        ("scaled", from_night(&|it| it.profile = Profile::SHORT_QUEUES.with_disks(DISK_FACTOR))),
+        ("tunnel", from_night(&|it| it.profile = Profile::DEEP_QUEUES.with_disks(DISK_FACTOR))),
+        ("warm", from_night(&|it| it.profile = Profile::GIGABIT)),
+        ("large", from_night(&|it| (it.file_blocks, it.reads_per_job) = (large_files.clone(), 2))),
+        (
+            "weekend",
+            from_night(&|it| {
+                (it.off_fraction, it.min_live_count, it.disk_slowdowns) =
+                    (0.43, 4, &[0.7, 1.0, 1.4])
+            }),
+        ),
+        (
+            "scarce",
+            from_night(&|it| {
+                (it.off_fraction, it.min_live_count) = (0.43, 2);
+                (it.file_blocks, it.reads_per_job) = (large_files.clone(), 2);
+            }),
+        ),
+        ("stalling", from_night(&|it| (it.off_fraction, it.throttled_fraction) = (0.1, 0.07))),
+        (
+            "25x",
+            from_night(&|it| {
+                (it.link_factor, it.file_blocks, it.reads_per_job) = (25, large_files.clone(), 2);
+            }),
+        ),
+        (
+            "jobs",
+            from_night(&|it| {
+                (it.link_factor, it.jobs_per_host, it.reads_per_job, it.uses_peer) =
+                    (25, 4, 2, true);
+                it.fast_host_count = 2;
+            }),
+        ),
+        (
+            "popular",
+            from_night(&|it| {
+                (it.fast_host_count, it.file_count, it.reads_per_job) = (6, Some(1), 2)
+            }),
+        ),
+        (
+            "zones",
+            from_night(&|it| {
+                (it.zone_count, it.fast_host_count, it.reads_per_job) = (3, 6, 2);
+                it.profile.zone_link_count = Some(40);
+            }),
+        ),
+        (
+            "mixed",
+            from_night(&|it| {
+                (it.holder_count, it.slow_host_count, it.reads_per_job) = (120, 12, 6)
+            }),
+        ),
+        ("slow-consumer", from_night(&|it| (it.consumer_factor, it.reads_per_job) = (0.2, 1))),
+        ("early-stop", from_night(&|it| it.max_block_count = 2048)),
+    ]
+}
+
+/// Runs two reads of the scenario `name` on one host.
+fn run_scenario(name: &str, stripe_width: u32) -> Figures {
+    let (_, scenario) = list_scenarios().into_iter().find(|(other, _)| *other == name).unwrap();
+    FastReaders { fast_host_count: 1, reads_per_job: 2, stripe_width, ..scenario }.run_reads(0)
+}
+
+#[test]
+fn unstriped_file_fills_ten_links_through_a_shutdown_and_is_read_once() {
+    let Figures { slowdowns, disk_ratio, .. } = run_scenario("weekend", 1);
+    let worst_slowdown = find_worst(slowdowns);
+    assert!(worst_slowdown < 1.2 && disk_ratio < 1.03, "{worst_slowdown}, {disk_ratio}");
+}
+
+#[test]
+fn striped_file_fills_ten_links_through_a_shutdown_in_little_memory() {
+    let Figures { slowdowns, peak_mib, .. } = run_scenario("weekend", 16);
+    let worst_slowdown = find_worst(slowdowns);
+    assert!(worst_slowdown < 1.1 && peak_mib < 320, "{worst_slowdown}, {peak_mib} MiB");
+}
+
+fn describe_percentiles(mut slowdowns: Vec<f64>) -> String {
+    slowdowns.sort_by(f64::total_cmp);
+    let [p50, p90, p99] = [50, 90, 99].map(|percent| slowdowns[slowdowns.len() * percent / 100]);
+    format!("p50 {p50:.3}, p90 {p90:.3}, p99 {p99:.3}")
+}
+
+/// Prints a row for each scenario whose name matches one of the words in `$SCENARIOS`, or for all.
+#[test]
+#[ignore = "a benchmark: cargo test --release -p heronfs-sim report_fast_reads -- --ignored --nocapture"]
+fn report_fast_reads() {
+    const SEED_COUNT: u64 = 6;
+    for (layout, stripe_width) in [("deep", 1), ("striped", 16)] {
+        for (name, scenario) in list_scenarios() {
+            let (name, scenario) =
+                (format!("{layout}/{name}"), FastReaders { stripe_width, ..scenario });
+            if !is_selected(&name) {
+                continue;
+            }
+            let runs: Vec<_> =
+                (0..SEED_COUNT).into_par_iter().map(|seed| scenario.run_reads(seed)).collect();
+            let get_mean =
+                |get: fn(&Figures) -> f64| runs.iter().map(get).sum::<f64>() / SEED_COUNT as f64;
+            print!(
+                "{name}: {}, {} MiB, {:.2} disk and {:.3} link bytes per byte",
+                describe_percentiles(runs.iter().flat_map(|run| run.slowdowns.clone()).collect()),
+                runs.iter().map(|run| run.peak_mib).max().unwrap_or(0),
+                get_mean(|run| run.disk_ratio),
+                get_mean(|run| run.link_ratio),
+            );
+            let others = Vec::from_iter(runs.into_iter().flat_map(|run| run.slow_host_slowdowns));
+            match others.is_empty() {
+                true => println!(),
+                false => println!("; slow hosts {}", describe_percentiles(others)),
+            }
+        }
+    }
+}
