@@ -29,7 +29,7 @@ pub struct FileVersion {
 }
 
 impl FileVersion {
-    /// Returns the chunks of the new blob in order.
+    /// Returns the chunks of the new blob in their stored order.
     pub fn list_chunks(self) -> impl Iterator<Item = ChunkId> {
         (0..self.chunk_count).map(move |index| ChunkId { blob_id: self.blob_id, index })
     }
@@ -41,7 +41,8 @@ impl ClientIo {
         let blob = entry.blobs.last().expect("a simulated file is not empty");
         let chunk_bytes = self.parameters.chunk_size.bytes();
         let mut chunk_ids = Vec::new();
-        for (_, slice) in Layout::from_entry(entry).iter_slices(0..entry.size) {
+        let layout = Layout::from_entry(entry);
+        for (_, slice) in layout.iter_stored_slices(self.parameters.chunk_size, 0..entry.size) {
             let blob_id = entry.blobs[slice.blob_index].blob_id;
             let indexes = slice.offset / chunk_bytes..(slice.offset + slice.length) / chunk_bytes;
             chunk_ids.extend(indexes.map(|index| ChunkId { blob_id, index: index as u32 }));
@@ -67,10 +68,6 @@ impl ClientIo {
         blob: StoredBlob,
         expected: Option<Option<FileVersion>>,
     ) -> Result<FileVersion> {
-        let blob_id = blob.manifest.chunk_hashes.blob_id;
-        let indexes = 0..self.parameters.chunk_size.count_chunks(blob.manifest.length);
-        let chunk_ids = indexes.map(|index| ChunkId { blob_id, index });
-        self.history.record_content(blob_id, chunk_ids.collect());
         self.commit_content(path, blob, None, expected).await
     }
 
@@ -210,7 +207,7 @@ impl ClientIo {
     pub async fn read(&self, path: &RemotePath) -> Result<Option<FileVersion>> {
         let Some(file) = self.open(path).await? else { return Ok(None) };
         let mut chunk_ids = self.history.get_content(file.blob_id);
-        chunk_ids.sort();
+        chunk_ids.sort_by_key(|chunk_id| chunk_id.blob_id);
         for chunk_ids in chunk_ids.chunk_by(|first, second| first.blob_id == second.blob_id) {
             let ranges = chunk_ids.iter().map(|&chunk_id| self.get_first_block(chunk_id));
             self.read_blocks(chunk_ids[0].blob_id, ranges.collect()).await?;

@@ -72,6 +72,8 @@ pub struct ClientIo {
     pub timeout: Duration,
     /// Whether blobs of one chunk are packed.
     pub packs_files: bool,
+    /// Whether blobs of several segments are striped.
+    pub stripes_files: bool,
     pub(crate) parameters: ClusterParameters,
     pub(crate) history: History,
     pub(super) spare_blobs: RefCell<BTreeMap<(Name, bool), VolumeSpares>>,
@@ -89,6 +91,7 @@ impl ClientIo {
             router,
             timeout: config.client_timeout,
             packs_files: false,
+            stripes_files: false,
             parameters: config.parameters,
             history,
             spare_blobs: RefCell::default(),

@@ -10,11 +10,12 @@ use heronfs_client::Result;
 use heronfs_client::sequence::{
     Allocation, BlobUpload, ChunkTransfer, QUOTA_CHECK_BYTES, StoredBlob,
 };
-use heronfs_proto::index::{IndexRequest, UploadRequest};
+use heronfs_proto::index::{IndexRequest, StripePlanner, Striping, UploadRequest};
 use heronfs_proto::path::Name;
 use heronfs_proto::{BlobId, BootTime, ChunkId, Contact, MIN_COPIES};
 use heronfs_routing::{IndexCall, Procedure};
 use heronfs_transfer::{UPLOAD_WINDOW_BYTES, UploadError};
+use rand::seq::IndexedRandom;
 
 use super::ClientIo;
 use crate::calls::{CallReply, CallRequest};
@@ -69,7 +70,8 @@ impl ChunkUpload {
 }
 
 impl ClientIo {
-    /// Allocates a blob and stores its chunks.
+    /// Allocates a blob and stores its chunks, striped if the client [`Self::stripes_files`]. The
+    /// history gets them in the order of the content.
     pub async fn upload_blob(&self, volume: &Name, chunk_count: u32) -> Result<StoredBlob> {
         let chunk_bytes = self.parameters.chunk_size.bytes();
         let expected_bytes = u64::from(chunk_count) * chunk_bytes;
@@ -77,15 +79,34 @@ impl ClientIo {
         let blob_id = allocation.blob_id;
         let mut upload = BlobUpload::new(self.now(), &self.router, allocation, self.timeout)
             .with_expected_bytes(expected_bytes);
-        for index in 0..chunk_count {
-            upload.add_chunk(self.now(), derive_hash(ChunkId { blob_id, index }), chunk_bytes);
+        let (indexes, striping) = self.plan_stripes(chunk_count);
+        let chunk_ids = Vec::from_iter(indexes.into_iter().map(|index| ChunkId { blob_id, index }));
+        for &chunk_id in &chunk_ids {
+            let end_offset = u64::from(chunk_id.index + 1) * chunk_bytes;
+            upload.insert_chunk(self.now(), chunk_id.index, derive_hash(chunk_id), end_offset);
         }
         upload.end_input(self.now());
-        let result = self.run_upload(upload).await;
-        if result.is_err() {
-            self.abandon_blob(blob_id).await;
+        self.history.record_content(blob_id, chunk_ids);
+        let mut result = self.run_upload(upload).await;
+        match &mut result {
+            Ok(blob) => blob.manifest.striping = striping,
+            Err(_) => self.abandon_blob(blob_id).await,
         }
         result
+    }
+
+    /// Returns the stored index of each chunk of an input that arrives at a random rate.
+    fn plan_stripes(&self, chunk_count: u32) -> (Vec<u32>, Striping) {
+        if !self.stripes_files {
+            return ((0..chunk_count).collect(), Striping::NONE);
+        }
+        let step_count = *[3, 20, chunk_count].choose(&mut self.create_random()).expect("there are rates");
+        let (mut planner, mut indexes, mut known_count) = (StripePlanner::default(), Vec::new(), 0);
+        while indexes.len() < chunk_count as usize {
+            known_count = chunk_count.min(known_count + step_count);
+            indexes.extend(planner.assign_chunk(known_count, known_count == chunk_count));
+        }
+        (indexes, planner.build_striping())
     }
 
     /// Releases a blob that is known not to be committed.
