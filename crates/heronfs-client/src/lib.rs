@@ -92,6 +92,6 @@ pub use read::{File, OpenOptions, PrivateCache, ReadStream, has_same_content};
 pub use seeds::SeedResolver;
 pub use sequence::Splice;
 pub use write::{
-    DirectoryReservation, NameReservation, PERMISSION_BITS, PutItem, PutSource, StoredContent,
-    TreePath, Upload, hash_file, read_attributes,
+    BackingFile, DirectoryReservation, NameReservation, PERMISSION_BITS, PutItem, PutSource,
+    StoredContent, TreePath, Upload, hash_file, read_attributes,
 };

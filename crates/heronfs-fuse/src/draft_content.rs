@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
 use heronfs_client::{
-    Client, Condition, Entry, Error, ErrorKind, File, Name, OpenOptions, RemotePath, Result,
-    Splice, StoredContent, Upload, VersionId, WriteOptions,
+    BackingFile, Client, Condition, Entry, Error, ErrorKind, File, Name, OpenOptions, RemotePath,
+    Result, Splice, StoredContent, Upload, VersionId, WriteOptions,
 };
 use heronfs_proto::index::{IndexError, Query};
 use heronfs_proto::{BLOCK_BYTES, BootTime};
@@ -86,6 +86,8 @@ struct Base {
 /// The upload of the start of a file that has no bytes from a base.
 struct StreamedPrefix {
     upload: Upload,
+    /// The spool, from which `upload` reads what it cannot send at once.
+    backing_file: BackingFile,
     length: u64,
     /// The parts that were written or truncated after their upload.
     changed_ranges: RangeSet<u64>,
@@ -274,6 +276,7 @@ impl DraftContent {
     fn record_change(&mut self, range: Range<u64>) {
         if let Some(prefix) = self.prefix.as_mut().filter(|prefix| range.start < prefix.length) {
             prefix.changed_ranges.insert(range.start..range.end.min(prefix.length));
+            prefix.backing_file.discard_range(range);
         }
     }
 
@@ -298,11 +301,14 @@ impl DraftContent {
             return Ok(());
         }
         let gap = self.read_range(start..offset).await?;
-        let mut prefix = self.prefix.take().unwrap_or_else(|| StreamedPrefix {
-            upload: self.client.start_upload(&self.volume, 0),
-            length: 0,
-            changed_ranges: RangeSet::new(),
+        let Some(file) = self.spool.get_file() else { return Ok(()) };
+        let mut prefix = self.prefix.take().unwrap_or_else(|| {
+            let backing_file = BackingFile::new(file);
+            let upload =
+                self.client.start_upload(&self.volume, 0).with_backing_file(backing_file.clone());
+            StreamedPrefix { upload, backing_file, length: 0, changed_ranges: RangeSet::new() }
         });
+        prefix.backing_file.set_length(offset + data.len() as u64);
         for piece in [&gap, data] {
             match prefix.upload.write(piece).await {
                 Ok(()) => prefix.length += piece.len() as u64,
@@ -319,9 +325,9 @@ impl DraftContent {
 
     /// Discards every byte at or after `length`.
     pub(crate) fn truncate(&mut self, length: u64) -> io::Result<()> {
+        self.record_change(length..u64::MAX);
         self.spool.truncate(length)?;
         self.prefix.take_if(|_| length == 0);
-        self.record_change(length..u64::MAX);
         self.base.length = self.base.length.min(length);
         self.hidden_version.take_if(|_| length == 0);
         self.shared.ranges.lock().remove(length..u64::MAX);

@@ -36,7 +36,7 @@ pub(crate) struct Spool {
     /// Its files are removed with the spool, unless it is queued.
     pub record: Arc<DraftRecord>,
     /// Created by the first write.
-    file: Option<File>,
+    file: Option<Arc<File>>,
     ranges: RangeSet<u64>,
     /// The CRC-32 of each block that overlaps `ranges`, by its offset. Bytes outside them count as zeros.
     /// A spool that was opened from a checkpoint has none.
@@ -87,7 +87,7 @@ impl Spool {
 
     /// Makes `ranges` of `file` the bytes of this empty spool.
     pub(crate) fn set_file(&mut self, file: File, ranges: &[Range<u64>]) {
-        (self.file, self.ranges) = (Some(file), ranges.iter().cloned().collect());
+        (self.file, self.ranges) = (Some(file.into()), ranges.iter().cloned().collect());
         self.stored_bytes = self.ranges.iter().map(|range| range.end - range.start).sum();
         self.charged_bytes = self.stored_bytes;
         self.directory.add_charge(self.charged_bytes);
@@ -101,6 +101,11 @@ impl Spool {
             }
             result => result,
         }
+    }
+
+    /// Returns the sparse file, once a write has created it.
+    pub(crate) fn get_file(&self) -> Option<Arc<File>> {
+        self.file.clone()
     }
 
     pub(crate) fn get_checksums(&self) -> &BTreeMap<u64, u32> {
@@ -131,7 +136,7 @@ impl Spool {
         }
         let file = match &self.file {
             Some(file) => file,
-            None => self.file.insert(self.create_file()?),
+            None => self.file.insert(self.create_file()?.into()),
         };
         let record_bytes = RECORD_HEADER_BYTES
             + range_count * RECORD_RANGE_BYTES

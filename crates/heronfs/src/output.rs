@@ -101,6 +101,10 @@ pub fn describe_entry(path: &RemotePath, entry: &Entry) -> Value {
     match &entry.kind {
         EntryKind::File | EntryKind::SplicedFile { .. } => {
             record["blobs"] = entry.blobs.iter().map(|blob| blob.blob_id.to_string()).collect();
+            let widths = entry.blobs.iter().map(|blob| blob.striping.compute_width());
+            if let Some(width) = widths.max().filter(|&width| width > 1) {
+                record["stripe_width"] = width.into();
+            }
             record["blake3"] = entry.blake3.map(|hash| hash.to_string()).into();
         }
         EntryKind::Symlink { target } => record["target"] = target.as_str().into(),

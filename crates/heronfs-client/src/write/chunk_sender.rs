@@ -1,6 +1,5 @@
 //! Admits the chunks of one upload to the window, hashes them and passes them to its task.
 
-use std::io;
 use std::pin::pin;
 
 use bytes::Bytes;
@@ -88,17 +87,12 @@ impl ChunkSender {
         &mut self,
         position: ChunkPosition,
         length: usize,
-        load_data: impl FnOnce() -> io::Result<Bytes> + Send + 'static,
+        load_data: impl FnOnce() -> Result<Bytes> + Send + 'static,
         permits: ChunkPermits,
     ) -> Result<()> {
         self.has_chunks = true;
         let chunk_size = self.client.parameters().chunk_size;
-        let hash_chunk = move || match load_data() {
-            Ok(data) => Ok(HashedChunk::new(chunk_size, position, data, permits)),
-            Err(cause) => {
-                Err(Error::from_io("cannot read the input from its temporary file", cause))
-            }
-        };
+        let hash_chunk = move || Ok(HashedChunk::new(chunk_size, position, load_data()?, permits));
         let chunk = if length <= MAX_INLINE_HASH_BYTES {
             std::future::ready(hash_chunk()).boxed()
         } else {

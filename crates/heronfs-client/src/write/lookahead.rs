@@ -19,6 +19,7 @@ use tokio::task::spawn_blocking;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::StoredContent;
+use super::backing_file::{BackedChunk, BackingFile};
 use super::chunk::{ChunkPermits, ChunkPosition};
 use super::chunk_sender::{ChunkSender, MIN_WINDOW_SHARE, RESERVED_WINDOW_BYTES, join_task};
 use super::spool::{Spool, SpooledChunk};
@@ -38,8 +39,10 @@ enum ChunkData {
     /// With a share of the window, if that had room.
     Memory(Bytes, Option<WindowPermit>),
     Spooled(SpooledChunk),
+    Backed(BackedChunk),
 }
 
+type StoreFunction = Box<dyn FnOnce(Bytes) -> ChunkData + Send>;
 /// The length of a chunk, and its data once the write to the spool has ended.
 type BacklogItem = (usize, BoxFuture<'static, Result<ChunkData>>);
 
@@ -55,6 +58,7 @@ struct Demand {
 /// The input end of a backlog. A task takes the chunks from it.
 pub(super) struct Lookahead {
     client: Client,
+    backing_file: Option<BackingFile>,
     spool: Spool,
     spool_writes: Arc<Semaphore>,
     /// The chunks of the whole upload so far.
@@ -67,7 +71,12 @@ pub(super) struct Lookahead {
 
 impl Lookahead {
     /// Continues the upload of `sender`, which has sent `chunk_count` chunks.
-    pub fn new(client: Client, sender: ChunkSender, chunk_count: u32) -> Self {
+    pub fn new(
+        client: Client,
+        sender: ChunkSender,
+        chunk_count: u32,
+        backing_file: Option<BackingFile>,
+    ) -> Self {
         let (item_sender, items) = mpsc::unbounded_channel();
         let (demand_sender, demand) =
             watch::channel(Demand { taken_count: chunk_count, required_count: 0 });
@@ -77,6 +86,7 @@ impl Lookahead {
         Self {
             spool: Spool::new(directory, client.write_state().spooled_bytes.clone()),
             client,
+            backing_file,
             spool_writes: Arc::new(Semaphore::new(MAX_CONCURRENT_SPOOL_WRITES)),
             chunk_count,
             sender: Some(item_sender),
@@ -105,8 +115,11 @@ impl Lookahead {
             let permit = self.try_acquire_window(length, backlog_count);
             let needs_spool = permit.is_none() && backlog_count > 0;
             let limit_bytes = if is_required { u64::MAX } else { self.compute_limit() };
-            if needs_spool && let Some(chunk) = self.spool.allocate_chunk(length, limit_bytes) {
-                break self.start_spool_write(chunk, data).await;
+            if needs_spool
+                && let Some(store_data) = self.allocate_chunk(length, backlog_count, limit_bytes)
+            {
+                let permit = self.spool_writes.clone().acquire_owned().await;
+                break spawn_blocking(move || (store_data(data), permit).0).map(join_task).boxed();
             }
             // Without a spool, the task requires at most the rest of one segment.
             if !needs_spool || is_required {
@@ -137,7 +150,7 @@ impl Lookahead {
         has_room.then(|| window.acquire_bytes(share_bytes).now_or_never())?
     }
 
-    /// Returns the bytes that the backlogs of all uploads of the client may have in spools.
+    /// Returns the bytes that may be in the client's temporary files, or in a backlog with a backing file.
     fn compute_limit(&self) -> u64 {
         let segment_bytes =
             self.client.parameters().chunk_size.get_chunk_offset(CHUNKS_PER_SEGMENT);
@@ -146,20 +159,27 @@ impl Lookahead {
         link_bytes.unwrap_or(segment_bytes).min(u64::from(MAX_STRIPE_WIDTH) * segment_bytes)
     }
 
-    async fn start_spool_write(
-        &self,
-        mut chunk: SpooledChunk,
-        data: Bytes,
-    ) -> BoxFuture<'static, Result<ChunkData>> {
-        let permit = self.spool_writes.clone().acquire_owned().await;
-        let write_chunk = move || {
-            let _permit = permit;
-            match chunk.write_data(&data) {
-                Ok(()) => ChunkData::Spooled(chunk),
-                Err(_) => ChunkData::Memory(data, None),
-            }
-        };
-        spawn_blocking(write_chunk).map(join_task).boxed()
+    /// Returns the blocking function that moves the next chunk out of memory, if there is room for it.
+    fn allocate_chunk(
+        &mut self,
+        length: usize,
+        backlog_count: u32,
+        limit_bytes: u64,
+    ) -> Option<StoreFunction> {
+        let chunk_size = self.client.parameters().chunk_size;
+        let offset = chunk_size.get_chunk_offset(self.chunk_count);
+        let has_chunk = |file: &BackingFile| offset + length as u64 <= file.get_length();
+        if let Some(file) = self.backing_file.clone().filter(has_chunk) {
+            let describe_chunk =
+                move |data: Bytes| ChunkData::Backed(file.describe_chunk(offset, &data));
+            let has_room = chunk_size.get_chunk_offset(backlog_count) < limit_bytes;
+            return has_room.then(|| Box::new(describe_chunk) as StoreFunction);
+        }
+        let mut chunk = self.spool.allocate_chunk(length, limit_bytes)?;
+        Some(Box::new(move |data| match chunk.write_data(&data) {
+            Ok(()) => ChunkData::Spooled(chunk),
+            Err(_) => ChunkData::Memory(data, None),
+        }))
     }
 }
 
@@ -199,10 +219,18 @@ async fn send_backlog(
         content_index += 1;
         demand.send_modify(|it| it.taken_count = content_index);
         let client = client.clone();
-        let load_data = move || match data {
-            ChunkData::Memory(data, _) => Ok(data),
-            ChunkData::Spooled(chunk) => {
-                chunk.read_data(client.write_state().chunk_buffers.take_buffer())
+        let load_data = move || {
+            let take_buffer = || client.write_state().chunk_buffers.take_buffer();
+            match data {
+                ChunkData::Memory(data, _) => Ok(data),
+                ChunkData::Spooled(chunk) => chunk.read_data(take_buffer()).map_err(|cause| {
+                    Error::from_io("cannot read the input from its temporary file", cause)
+                }),
+                ChunkData::Backed(chunk) => chunk.read_data(take_buffer()).map_err(|cause| {
+                    Error::Unavailable(format!(
+                        "cannot read the backing file of the upload: {cause}"
+                    ))
+                }),
             }
         };
         let permits = ChunkPermits { _window: permit, queue: Some(queue_permit) };

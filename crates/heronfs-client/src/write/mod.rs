@@ -2,6 +2,7 @@
 
 mod allocation;
 mod append;
+mod backing_file;
 mod batch;
 mod chunk;
 mod chunk_buffer;
@@ -20,6 +21,7 @@ mod upload_task;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
+pub use backing_file::BackingFile;
 pub use batch::{PutItem, PutSource};
 pub use commit::StoredContent;
 pub use directory_reservation::DirectoryReservation;

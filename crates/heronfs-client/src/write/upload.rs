@@ -13,12 +13,12 @@ use heronfs_transfer::WindowPermit;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::task::spawn_blocking;
 
-use super::StoredContent;
 use super::chunk::{ChunkPermits, ChunkPosition};
 use super::chunk_buffer::ChunkBuffer;
 use super::chunk_sender::{ChunkSender, MIN_WINDOW_SHARE, join_task};
 use super::local_file::{has_changed, has_reliable_timestamps, hash_file, read_attributes};
 use super::lookahead::Lookahead;
+use super::{BackingFile, StoredContent};
 use crate::{Client, Error, Result};
 
 /// The default pipe buffer of 64 KiB costs the producer and the reader a wake-up for each block.
@@ -42,6 +42,7 @@ pub struct Upload {
     sent_bytes: u64,
     order: ChunkOrder,
     is_order_chosen: bool,
+    backing_file: Option<BackingFile>,
     stage: Stage,
 }
 
@@ -79,6 +80,7 @@ impl Client {
             sent_bytes: 0,
             order: ChunkOrder::Sequential,
             is_order_chosen: false,
+            backing_file: None,
             stage,
         }
     }
@@ -100,6 +102,12 @@ fn validate_length(chunk_size: ChunkSize, length: u64) -> Result<()> {
 }
 
 impl Upload {
+    /// Reads content that it cannot send at once from `backing_file`, instead of temporary files. If
+    /// that has other bytes by then, the upload fails as unavailable.
+    pub fn with_backing_file(self, backing_file: BackingFile) -> Self {
+        Self { backing_file: Some(backing_file), ..self }
+    }
+
     /// Appends `data`. After an error or a cancelled call, the upload must be dropped.
     pub async fn write(&mut self, mut data: &[u8]) -> Result<()> {
         while !data.is_empty() {
@@ -307,7 +315,12 @@ impl Upload {
         {
             let cancellation = Stage::Failed(Error::Unavailable("the upload ended".to_owned()));
             if let Stage::Sending(sender) = std::mem::replace(&mut self.stage, cancellation) {
-                let lookahead = Lookahead::new(self.client.clone(), sender, self.chunk_count);
+                let lookahead = Lookahead::new(
+                    self.client.clone(),
+                    sender,
+                    self.chunk_count,
+                    self.backing_file.take(),
+                );
                 self.stage = Stage::ReadingAhead(lookahead);
             }
         }

@@ -43,15 +43,24 @@ impl Striping {
         !self.0.is_empty()
     }
 
+    /// Returns the largest number of segments that start within [`CHUNKS_PER_SEGMENT`] rounds.
+    pub fn compute_width(&self) -> usize {
+        let count_segments = |first_index: usize| {
+            let rounds = self.0[first_index..].iter().scan(0, |round, &delay| {
+                *round += u32::from(delay);
+                Some(*round)
+            });
+            1 + rounds.take_while(|&round| round < CHUNKS_PER_SEGMENT).count()
+        };
+        (0..self.0.len()).map(count_segments).max().unwrap_or(1)
+    }
+
     /// Returns whether this can describe a blob of `chunk_count` chunks.
     pub fn is_valid(&self, chunk_count: u32) -> bool {
-        let is_within_width = |delays: &[u8]| {
-            delays.iter().map(|&delay| u32::from(delay)).sum::<u32>() >= CHUNKS_PER_SEGMENT
-        };
         !self.is_striped()
             || self.0.len() + 1 == chunk_count.div_ceil(CHUNKS_PER_SEGMENT) as usize
                 && self.0.iter().all(|&delay| u32::from(delay) <= CHUNKS_PER_SEGMENT)
-                && self.0.windows(MAX_STRIPE_WIDTH as usize).all(is_within_width)
+                && self.compute_width() <= MAX_STRIPE_WIDTH as usize
     }
 
     /// Returns the stored index of each of the `chunk_count` chunks of the content, in order.

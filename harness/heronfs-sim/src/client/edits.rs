@@ -61,7 +61,8 @@ impl ClientIo {
         let uploaded = Vec::from_iter((0..chunk_size.count_chunks(length)).filter(is_uploaded));
         let blob = self.upload_blob(&destination.volume, uploaded.len() as u32).await?;
         let blob_id = blob.manifest.chunk_hashes.blob_id;
-        let [base_content, new_content] = [base.blob_id, blob_id].map(|it| self.history.get_content(it));
+        let [base_content, new_content] =
+            [base.blob_id, blob_id].map(|it| self.history.get_content(it));
         let content = (0..chunk_size.count_chunks(length)).map(|file_index| {
             match uploaded.binary_search(&file_index) {
                 Ok(index) => new_content[index],

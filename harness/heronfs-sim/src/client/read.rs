@@ -190,7 +190,8 @@ impl ClientIo {
         };
         let block_count = reader.expected_indexes.len() as u64;
         let stream_id = reader.scheduler.open_stream(block_count);
-        let blob_block_count = ranges.iter().map(|it| it.end).max().unwrap_or(0).next_multiple_of(CHUNK_BLOCKS);
+        let blob_block_count =
+            ranges.iter().map(|it| it.end).max().unwrap_or(0).next_multiple_of(CHUNK_BLOCKS);
         for blocks in ranges {
             let extent = build_extent(blob_id, blob_block_count, blocks);
             reader.scheduler.push_extent(self.now(), stream_id, extent);

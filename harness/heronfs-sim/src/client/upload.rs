@@ -100,7 +100,8 @@ impl ClientIo {
         if !self.stripes_files {
             return ((0..chunk_count).collect(), Striping::NONE);
         }
-        let step_count = *[3, 20, chunk_count].choose(&mut self.create_random()).expect("there are rates");
+        let step_count =
+            *[3, 20, chunk_count].choose(&mut self.create_random()).expect("there are rates");
         let (mut planner, mut indexes, mut known_count) = (StripePlanner::default(), Vec::new(), 0);
         while indexes.len() < chunk_count as usize {
             known_count = chunk_count.min(known_count + step_count);

@@ -1,0 +1,97 @@
+"""Striped blobs through each interface. A segment has only 4 MiB here."""
+
+import os
+import random
+import tempfile
+from pathlib import Path
+
+import boto3
+import pytest
+
+from local_cluster import ACCESS_KEY, SECRET_KEY, pause_processes, start_cluster
+
+MIB = 1 << 20
+CONTENT_BYTES = 22 * MIB + 5
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        start_cluster(Path(directory), 6, "--chunk-size", "64KiB") as cluster,
+    ):
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def volume_directory(cluster):
+    with cluster.start_mount(cluster.directory / "mount"):
+        yield cluster.directory / "mount" / "data"
+
+
+def assert_striped_content(cluster, name: str, expected: bytes) -> None:
+    assert cluster.get_entry(f"/data/{name}")["stripe_width"] > 1
+    assert cluster.run("cat", f"/data/{name}").stdout == expected
+    offset, length = 5 * MIB - 3, MIB
+    part = cluster.run("cat", f"/data/{name}", "--offset", offset, "--length", length).stdout
+    assert part == expected[offset : offset + length]
+
+
+def test_file_and_pipe_have_the_same_content_and_hash(cluster, volume_directory, tmp_path):
+    content = os.urandom(CONTENT_BYTES)
+    (tmp_path / "source").write_bytes(content)
+    cluster.run("put", tmp_path / "source", "/data/file")
+    cluster.run("put", "-", "/data/pipe", input=content)
+    for name in ("file", "pipe"):
+        assert_striped_content(cluster, name, content)
+        assert (volume_directory / name).read_bytes() == content
+        cluster.run("get", f"/data/{name}", tmp_path / name)
+        assert (tmp_path / name).read_bytes() == content
+    entries = [cluster.get_entry(f"/data/{name}") for name in ("file", "pipe")]
+    assert entries[0]["stripe_width"] == 6
+    assert entries[0]["blake3"] == entries[1]["blake3"]
+    cluster.run("fsck", "/data")
+
+
+def test_draft_is_right_after_changes_to_its_unsent_chunks(cluster, volume_directory):
+    content, generator = bytearray(os.urandom(CONTENT_BYTES)), random.Random(1)
+    # The backlog is bounded by the rate of the link, which this write measures.
+    (volume_directory / "earlier").write_bytes(content[:MIB])
+    with (volume_directory / "draft").open("wb", buffering=0) as file:
+        file.write(content[:MIB])
+        # The upload cannot advance, so the rest waits in the spool.
+        with pause_processes(cluster.list_peer_process_ids()):
+            file.write(content[MIB:])
+            for offset in generator.sample(range(len(content) - 100), 10):
+                content[offset : offset + 100] = os.urandom(100)
+                os.pwrite(file.fileno(), content[offset : offset + 100], offset)
+            del content[-100_000:]
+            file.truncate(len(content))
+    assert_striped_content(cluster, "draft", content)
+
+
+def test_edit_of_a_striped_file_reuses_its_blob(cluster, volume_directory, tmp_path):
+    content, path = bytearray(os.urandom(CONTENT_BYTES)), volume_directory / "edited"
+    path.write_bytes(content)
+    blob_id = cluster.get_entry("/data/edited")["blobs"][0]
+    with path.open("r+b", buffering=0) as file:
+        for offset in (70_000, 9 * MIB, len(content)):
+            content[offset : offset + MIB] = os.urandom(MIB)
+            os.pwrite(file.fileno(), content[offset : offset + MIB], offset)
+    assert cluster.get_entry("/data/edited")["blobs"][0] == blob_id
+    assert_striped_content(cluster, "edited", content)
+
+
+def test_s3_stripes_an_object_and_each_large_part(cluster):
+    content = os.urandom(CONTENT_BYTES)
+    with cluster.start_s3() as url:
+        keys = {"aws_access_key_id": ACCESS_KEY, "aws_secret_access_key": SECRET_KEY}
+        s3 = boto3.client("s3", endpoint_url=url, region_name="us-east-1", **keys)
+        s3.put_object(Bucket="data", Key="object", Body=content)
+        with tempfile.TemporaryFile() as file:
+            file.write(content)
+            file.seek(0)
+            s3.upload_fileobj(file, "data", "parts")
+        for name in ("object", "parts"):
+            assert_striped_content(cluster, name, content)
+            assert s3.get_object(Bucket="data", Key=name)["Body"].read() == content
