@@ -4,7 +4,6 @@ use std::ops::Range;
 
 use heronfs_client::sequence::{CopyCheck, Splice};
 use heronfs_client::{Error, Result};
-use heronfs_proto::ChunkId;
 use heronfs_proto::control::{Answer, Subject};
 use heronfs_proto::index::Entry;
 use heronfs_proto::path::RemotePath;

@@ -16,9 +16,9 @@ const ACTIVE_DIRECTORY_COUNT: u64 = 2;
 /// New directories are used after this many operations. That bounds the search for a
 /// linearization, and leaves files that must survive until the end of the run.
 const OPERATIONS_PER_ROTATION: u64 = 400;
-/// Most contents have up to three chunks, and a few have two segments.
+/// Most contents have up to three chunks, and a few are striped over up to four segments.
 pub(super) const MAX_SMALL_BYTES: u64 = 300 << 10;
-const MAX_LARGE_BYTES: u64 = 10 << 20;
+const MAX_LARGE_BYTES: u64 = 26 << 20;
 const MIN_BYTES: u64 = 16;
 
 /// All directories of a run.
