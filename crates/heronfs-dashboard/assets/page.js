@@ -60,11 +60,12 @@ function renderRing(state, isCurrent, areFilesCurrent) {
   const onlineCount = peers.filter(isOnline).length;
   const shortageNote = describeShortage(sample, state, areFilesCurrent);
   const capacity = formatBytes(sumField(peers, "capacity_bytes"));
+  const usable = formatBytes(ring.report.usable_bytes);
   for (const [id, value, note] of [
     ["peer-count", formatCount(onlineCount), `${formatCount(peers.length - onlineCount)} offline`],
     ["chunk-count", formatCount(computeSum(sample.copy_histogram)), `${shortageNote}; target ${target_copies}`],
     ["repair-rate", formatRate(sample.repair_bytes_per_second), "all pulls between peers"],
-    ["used-bytes", formatBytes(sumField(peers, "used_bytes")), `of ${capacity} on online peers`],
+    ["used-bytes", formatBytes(sumField(peers, "used_bytes")), `of ${capacity} online; ${usable} more of files fit`],
   ]) setTotal(id, value, note, outdatedTime);
   setText("updated", `Crawled at ${formatTime(ring.updated_at)}`);
   markSections("ring", outdatedTime);

@@ -71,9 +71,14 @@ impl Dashboard {
         let survey_ring = repeat_survey(async || {
             let silent_peers = state.lock().ring.report.silent_peers.clone();
             let (result, time) = run_dated_survey(survey_client.repeat_crawl(&silent_peers)).await;
+            let peers = result.iter().flat_map(|crawl| &crawl.peers).map(|it| &it.summary);
+            let usable_bytes = client.estimate_usable_bytes(peers);
             let ring = &mut state.lock().ring;
             ring.report.loss_count += u64::from(result.is_err());
-            ring.record_result(result, time, ring::RingReport::add_crawl);
+            ring.record_result(result, time, |report, crawl, time| {
+                report.add_crawl(crawl, time);
+                report.usable_bytes = usable_bytes;
+            });
         });
         let survey_volumes = repeat_survey(async || {
             let credential = client.network().credential();

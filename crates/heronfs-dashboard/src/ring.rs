@@ -22,6 +22,8 @@ pub(crate) struct RingReport {
     history: VecDeque<Sample>,
     /// Since this time, every crawl has seen a chunk below `MIN_COPIES`, and no upload has stored one.
     shortage_start: Option<f64>,
+    /// The bytes of files that the peers of the last crawl can still store with all their copies.
+    pub usable_bytes: u64,
     /// The peers that did not answer the last crawl.
     #[serde(skip)]
     pub silent_peers: BTreeSet<Contact>,

@@ -77,6 +77,8 @@ struct Totals<'a> {
     warning_peer_count: usize,
     used_bytes: u64,
     capacity_bytes: u64,
+    /// The bytes of files that can still be stored with all their copies.
+    usable_bytes: u64,
     peers_by_version: BTreeMap<&'a str, usize>,
     /// The peers that have a fleet credential.
     peers_by_credential: BTreeMap<&'a str, usize>,
@@ -161,13 +163,14 @@ impl<'a> Totals<'a> {
         let warnings = self.cluster_warnings.iter().map(|it| format!("\nwarning: {it}"));
         format!(
             "\n{} peers answered, {} with warnings; {} unreachable\n\
-             space: {} of {} used\nreleases: {}\nroles: {}\ncredentials: {}\nenrolled by: {}\n\
+             space: {} of {} used; {} more of files fit\nreleases: {}\nroles: {}\ncredentials: {}\nenrolled by: {}\n\
              zones: {}\ntiers: {}{}",
             self.peer_count,
             self.warning_peer_count,
             self.unreachable_peer_count,
             Size(self.used_bytes),
             Size(self.capacity_bytes),
+            Size(self.usable_bytes),
             format_counts(&self.peers_by_version),
             format_counts(&self.peers_by_role),
             format_counts(&self.peers_by_credential),
@@ -203,7 +206,8 @@ fn list_records(crawl: &RingCrawl) -> Vec<PeerRecord<'_>> {
 }
 
 pub async fn run(context: &Context) -> anyhow::Result<()> {
-    let crawl = context.connect().await?.crawl_ring().await?;
+    let client = context.connect().await?;
+    let crawl = client.crawl_ring().await?;
     let records = list_records(&crawl);
     let header = COLUMN_NAMES.map(str::to_owned);
     let rows = Vec::from_iter(records.iter().map(PeerRecord::format_cells));
@@ -221,7 +225,8 @@ pub async fn run(context: &Context) -> anyhow::Result<()> {
     for (record, row) in records.iter().zip(&rows) {
         output.write_record(record, format_row(row))?;
     }
-    let totals = Totals::from_crawl(&crawl);
+    let usable_bytes = client.estimate_usable_bytes(crawl.peers.iter().map(|it| &it.summary));
+    let totals = Totals { usable_bytes, ..Totals::from_crawl(&crawl) };
     output.write_record(&totals, totals.format_text())?;
     Ok(output.finish()?)
 }

@@ -28,6 +28,7 @@ mod local_commands;
 mod namespace;
 mod old_disks;
 mod packaging;
+mod packs;
 mod peer_faults;
 mod repair;
 mod request_routing;

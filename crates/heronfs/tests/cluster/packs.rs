@@ -54,8 +54,11 @@ fn small_files_share_segments_and_each_is_reclaimed_and_repaired_alone() {
     let wait_for_live_chunks = |min_copy_count| {
         wait_until(|| {
             let holders = cluster.list_holders();
-            let is_settled = holders.keys().eq(&expected) && holders.values().all(|it| it.len() >= min_copy_count);
-            is_settled.then_some(holders).ok_or("the stored chunks are not the live ones".to_owned())
+            let is_settled = holders.keys().eq(&expected)
+                && holders.values().all(|it| it.len() >= min_copy_count);
+            is_settled
+                .then_some(holders)
+                .ok_or("the stored chunks are not the live ones".to_owned())
         })
     };
     let holders = wait_for_live_chunks(6);

@@ -16,6 +16,9 @@ fn peers_lists_every_peer_with_totals_and_marks_a_silent_one() {
     assert_eq!(totals["peers_by_credential"], json!({"peer": 5}));
     let capacities = records.iter().map(|record| record["capacity_bytes"].as_u64().unwrap());
     assert_eq!(totals["capacity_bytes"], capacities.sum::<u64>());
+    let share =
+        totals["usable_bytes"].as_f64().unwrap() / totals["capacity_bytes"].as_f64().unwrap();
+    assert!((0.15..0.19).contains(&share), "5 copies may fill 90% of the capacity, not {share}");
     let status = cluster.get_status(3);
     let record = records.iter().find(|record| record["address"] == status["address"]).unwrap();
     for field in ["peer_id", "zone", "version", "warnings"] {
