@@ -3,6 +3,7 @@
 mod batches;
 mod cluster;
 mod content;
+mod capacity;
 mod drops;
 mod eviction;
 mod fill;

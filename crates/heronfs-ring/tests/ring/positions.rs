@@ -4,7 +4,10 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use heronfs_proto::{Contact, Incarnation, PeerId, RingKey};
-use heronfs_ring::{MAX_NEIGHBOR_COUNT, PeerInfo, SWARM_PEERS_PER_SIDE, View};
+use heronfs_ring::{
+    MAX_NEIGHBOR_COUNT, POSITION_SURPLUS_TIMEOUT, PeerInfo, PositionChoice, SWARM_PEERS_PER_SIDE,
+    View,
+};
 use proptest::prelude::*;
 use rand::RngExt;
 
@@ -136,4 +139,68 @@ fn view_is_unstable_until_the_windows_of_new_positions_are_complete() {
     cluster.set_extra_position_count(7, 0);
     assert_eq!(list_ids(&cluster).len(), 40);
     cluster.wait_for_convergence(Duration::from_secs(2));
+}
+
+/// Lets each peer of a ring with `capacities` choose its positions until none changes, and returns
+/// their numbers.
+fn choose_positions(capacities: impl Iterator<Item = u64>) -> Vec<usize> {
+    let mut peers = Vec::from_iter(capacities.enumerate().map(|(index, capacity_bytes)| {
+        let peer_id = PeerId::from_public_key(&index.to_le_bytes());
+        let contact = Contact { peer_id, address: get_address(index) };
+        PeerInfo { capacity_bytes, ..PeerInfo::new(contact, Incarnation(0)) }
+    }));
+    for _ in 0..10 {
+        let previous = peers.clone();
+        for peer in &mut peers {
+            let view = View::from_peers(peer.clone(), previous.clone());
+            let choice =
+                PositionChoice { extra_count: peer.extra_position_count, surplus_since: None };
+            let choice = choice.update(0, view.count_needed_positions(), u8::MAX);
+            peer.extra_position_count = choice.extra_count;
+        }
+        if peers == previous {
+            return peers.iter().map(|peer| peer.get_positions().count()).collect();
+        }
+    }
+    panic!("the positions keep changing");
+}
+
+#[test]
+fn only_a_peer_far_above_the_mean_capacity_takes_more_positions() {
+    let is_single = |counts: &[usize]| counts.iter().all(|&count| count == 1);
+    assert!(is_single(&choose_positions((0..300).map(|index| 1000 << (index % 3)))));
+    assert!(is_single(&choose_positions((0..20).map(|index| if index == 0 {
+        1 << 40
+    } else {
+        1
+    }))));
+    assert!(is_single(&choose_positions((0..50).map(|_| 0))));
+    let counts = choose_positions((0..200).map(|index| if index < 10 { 50_000 } else { 1000 }));
+    assert!(
+        is_single(&counts[10..]) && counts[..10].iter().all(|it| (10..=25).contains(it)),
+        "{counts:?}"
+    );
+    // A false capacity neither takes more than the limit nor keeps an honest server from growing.
+    let counts = choose_positions([u64::MAX, 50_000].into_iter().chain([1000; 398]));
+    assert!(counts[0] <= 64 && counts[1] >= 25, "{counts:?}");
+}
+
+#[test]
+fn number_of_positions_has_hysteresis() {
+    let (timeout, count) =
+        (POSITION_SURPLUS_TIMEOUT.as_secs(), |it: PositionChoice| it.extra_count + 1);
+    let choice = PositionChoice::default().update(0, 16, 64).update(0, 16, 64);
+    assert_eq!(count(choice), 16);
+    for needed_count in 9..24 {
+        assert_eq!(
+            choice.update(0, needed_count, 64).update(9 * timeout, needed_count, 64),
+            choice
+        );
+    }
+    assert_eq!([24, 500].map(|it| count(choice.update(0, it, 40))), [24, 40]);
+    assert_eq!(count(choice.update(0, 16, 5)), 5);
+    let surplus = choice.update(100, 8, 64);
+    assert_eq!(count(surplus.update(99 + timeout, 8, 64)), 16);
+    assert_eq!(count(surplus.update(100 + timeout, 8, 64)), 8);
+    assert_eq!(count(surplus.update(200, 16, 64).update(100 + timeout, 8, 64)), 16);
 }
