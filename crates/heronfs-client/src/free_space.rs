@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use heronfs_proto::admin::PeerSummary;
 use heronfs_proto::ring::PeerInfo;
 use heronfs_proto::{Incarnation, MIN_COPIES, PeerId, RingKey};
-use heronfs_replica::get_upload_room_bytes;
+use heronfs_replica::{compute_space_weight, get_upload_room_bytes};
 use heronfs_ring::{SWARM_PEERS_PER_SIDE, View, list_swarms};
 
 use crate::{Client, Result};
@@ -78,11 +78,12 @@ fn compute_usable_bytes(peers: impl Iterator<Item = PeerInfo>, target_copies: u8
     let get_room = |peer: &PeerInfo| get_upload_room_bytes(peer.used_bytes, peer.capacity_bytes);
     let room_bytes = Vec::from_iter(peers.values().map(get_room));
     let copy_count = usize::from(target_copies).min(peers.len()).max(1);
-    let mut limit_bytes = compute_total_limit(room_bytes.clone(), copy_count);
+    let mut limit_bytes = compute_total_limit(room_bytes, copy_count);
     if peers.len() <= 2 * SWARM_PEERS_PER_SIDE {
         return limit_bytes;
     }
     let peer_ids = Vec::from_iter(peers.keys().copied());
+    let disks = Vec::from_iter(peers.values().map(|it| (it.used_bytes as f64, it.capacity_bytes)));
     let swarms =
         Vec::from_iter(list_swarms(peers.into_values()).into_iter().map(|(range, ids)| {
             let key_share = range.after.clockwise_distance_to(range.last) as f64 / u64::MAX as f64;
@@ -91,7 +92,7 @@ fn compute_usable_bytes(peers: impl Iterator<Item = PeerInfo>, target_copies: u8
     // A refusal in the first steps is located again with shorter ones.
     loop {
         let step_bytes = limit_bytes / f64::from(FILL_STEP_COUNT);
-        let step_count = count_accepted_steps(&swarms, &room_bytes, step_bytes, copy_count);
+        let step_count = count_accepted_steps(&swarms, disks.clone(), step_bytes, copy_count);
         limit_bytes = step_bytes * f64::from(step_count);
         if step_count == 0 || step_count > FILL_STEP_COUNT * 3 / 4 {
             return limit_bytes;
@@ -112,33 +113,35 @@ fn compute_total_limit(mut room_bytes: Vec<u64>, copy_count: usize) -> f64 {
 
 /// Writes `step_bytes` evenly over the keys, again and again, and returns the number of steps that
 /// begin with space on 3 members of every swarm. Each of `swarms` has its share of the keys, and the
-/// indexes of its members in `room_bytes`.
+/// indexes of its members in `disks`, which has the used bytes and the capacity of each peer.
 fn count_accepted_steps(
     swarms: &[(f64, Vec<usize>)],
-    room_bytes: &[u64],
+    mut disks: Vec<(f64, u64)>,
     step_bytes: f64,
     copy_count: usize,
 ) -> u32 {
-    let mut rooms = Vec::from_iter(room_bytes.iter().map(|&bytes| bytes as f64));
+    let get_weight = |&(used_bytes, capacity_bytes): &(f64, u64)| {
+        let has_room = get_upload_room_bytes(used_bytes as u64, capacity_bytes) > 0;
+        has_room.then(|| compute_space_weight(used_bytes as u64, capacity_bytes))
+    };
     let mut receivers = Vec::new();
     for step_index in 0..FILL_STEP_COUNT {
-        let previous_rooms = rooms.clone();
+        let weights = Vec::from_iter(disks.iter().map(get_weight));
         for (key_share, members) in swarms {
             receivers.clear();
-            receivers
-                .extend(members.iter().map(|&it| (it, previous_rooms[it])).filter(|it| it.1 > 0.0));
+            receivers.extend(members.iter().filter_map(|&index| Some((index, weights[index]?))));
             if receivers.len() < MIN_COPIES.into() {
                 return step_index;
             }
-            // The copies go to the members in proportion to their space, but at most one to each.
+            // The copies go to the members in proportion to their weights, but at most one to each.
             receivers.sort_unstable_by(|left, right| right.1.total_cmp(&left.1));
-            let mut remaining_room: f64 = receivers.iter().map(|(_, room)| room).sum();
             let mut remaining_copies = copy_count as f64;
-            for &(index, room) in &receivers {
-                let copies = (remaining_copies * room / remaining_room.max(room)).min(1.0);
-                rooms[index] -= copies * key_share * step_bytes;
-                (remaining_copies, remaining_room) =
-                    (remaining_copies - copies, remaining_room - room);
+            for (rank, &(index, weight)) in receivers.iter().enumerate() {
+                let remaining_weight: f64 =
+                    receivers[rank..].iter().map(|(_, weight)| weight).sum();
+                let copies = (remaining_copies * weight / remaining_weight).min(1.0);
+                disks[index].0 += copies * key_share * step_bytes;
+                remaining_copies -= copies;
             }
         }
     }
@@ -176,19 +179,10 @@ mod tests {
 
     #[test]
     fn small_cluster_is_summed_exactly() {
-        for (peer_count, expected_bytes) in [(3, 600), (6, 600), (20, 2000)] {
+        for (peer_count, expected_bytes) in [(3, 600), (6, 600), (40, 4000)] {
             let peers = build_ring(peer_count);
             assert_eq!(extrapolate_free_bytes(&peers[0], &peers[1..], 6), expected_bytes);
         }
-    }
-
-    #[test]
-    fn known_ring_is_not_extrapolated() {
-        let peers = build_ring(40);
-        let estimates =
-            Vec::from_iter(peers.iter().map(|it| extrapolate_free_bytes(it, &peers, 6)));
-        assert!(estimates.iter().all(|&bytes| bytes == estimates[0]), "{estimates:?}");
-        assert!((3700..=4000).contains(&estimates[0]), "{estimates:?}");
     }
 
     #[test]
@@ -252,8 +246,7 @@ mod tests {
         }));
         let mean_ratio = ratios.iter().sum::<f64>() / 4000.0;
         let variance = ratios.iter().map(|ratio| (ratio - 1.0).powi(2)).sum::<f64>() / 4000.0;
-        // Swarms differ in their share of the keys, so the first is full a little before the others.
-        assert!((mean_ratio - 0.95).abs() < 0.02, "the mean ratio is {mean_ratio}");
+        assert!((mean_ratio - 1.0).abs() < 0.02, "the mean ratio is {mean_ratio}");
         assert!(variance.sqrt() < 0.2, "the variance is {variance}");
     }
 }

@@ -41,7 +41,8 @@ pub use control::ReplicaControl;
 pub use heronfs_proto::replica::ReplicaMessage;
 pub use interface::*;
 pub use plan::rank::{
-    PeerClass, RankPurpose, Ranking, accepts_uploads, get_upload_room_bytes, rank_for_placement,
+    PeerClass, RankPurpose, Ranking, accepts_uploads, compute_space_weight, get_upload_room_bytes,
+    rank_for_placement,
 };
 pub use plan::tier::{TierMove, select_tier_move};
 pub use stored_metadata::requires_metadata_sync;

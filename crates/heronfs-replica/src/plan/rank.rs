@@ -46,6 +46,14 @@ pub fn accepts_uploads(used_bytes: u64, capacity_bytes: u64) -> bool {
     PeerClass::from_usage(used_bytes, capacity_bytes) < PeerClass::AboveOfferLimit
 }
 
+/// Returns the relative chance that a member receives a new copy. A large peer has the weight of its
+/// whole capacity in each of its swarms, which spares the small disks until it fills.
+pub fn compute_space_weight(used_bytes: u64, capacity_bytes: u64) -> f64 {
+    let capacity_bytes = capacity_bytes.max(1) as f64;
+    let free_share = (1.0 - used_bytes as f64 / capacity_bytes).max(f64::EPSILON);
+    capacity_bytes * free_share.powi(FREE_SHARE_EXPONENT)
+}
+
 /// Combines disadvantages, the most significant first, into a penalty. Lower is better.
 pub(crate) fn compute_penalty(criteria: impl IntoIterator<Item = bool>) -> u8 {
     criteria.into_iter().fold(0, |penalty, is_worse| penalty << 1 | u8::from(is_worse))
@@ -159,9 +167,7 @@ impl<'a> Ranking<'a> {
         let lacks_space = free_bytes < segment_bytes;
         let penalty =
             compute_penalty([causes_move, free_bytes == 0, !is_holder, lacks_space, !is_preferred]);
-        let capacity_bytes = peer.capacity_bytes.max(1) as f64;
-        let free_share = (1.0 - peer.used_bytes as f64 / capacity_bytes).max(f64::EPSILON);
-        let weight = position_weight * capacity_bytes * free_share.powi(FREE_SHARE_EXPONENT);
+        let weight = position_weight * compute_space_weight(peer.used_bytes, peer.capacity_bytes);
         let hash = compute_rendezvous_hash(self.key, peer.peer_id());
         let uniform = (hash >> 11) as f64 / (1u64 << 53) as f64;
         // The bits of non-negative floats have the same order as their values.

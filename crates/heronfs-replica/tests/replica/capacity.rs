@@ -2,8 +2,7 @@
 //! calls the product's choice of positions, its swarms and its rank.
 
 use heronfs_proto::{
-    ChunkSize, Contact, Incarnation, MAX_COPIES, MAX_POSITION_COUNT, MIN_COPIES,
-    PeerId, RingKey,
+    ChunkSize, Contact, Incarnation, MAX_COPIES, MAX_POSITION_COUNT, MIN_COPIES, PeerId, RingKey,
 };
 use heronfs_replica::rank_for_placement;
 use heronfs_ring::{PeerInfo, PositionChoice, View, list_swarms};
@@ -39,7 +38,8 @@ impl Ring {
             let previous = peers.clone();
             for peer in peers.iter_mut().filter(|peer| peer.capacity_bytes > WORKSTATION_BYTES) {
                 let view = View::from_peers(peer.clone(), previous.clone());
-                let (extra_count, needed_count) = (peer.extra_position_count, view.count_needed_positions());
+                let (extra_count, needed_count) =
+                    (peer.extra_position_count, view.count_needed_positions());
                 let choice = PositionChoice { extra_count, surplus_since: None };
                 peer.extra_position_count =
                     choice.update(0, needed_count, self.max_position_count).extra_count;
@@ -107,7 +107,10 @@ fn used_capacity_of_other_rings() {
             let mut results = Vec::from_iter((0..seed_count).map(|seed| ring.fill(seed)));
             results.sort_by(|left, right| left.0.total_cmp(&right.0));
             let [min, median] = [0, results.len() / 2].map(|index| results[index]);
-            println!("{ring:?}: used {:.0}%, at least {:.0}%; {:.1} copies", median.0, min.0, median.1);
+            println!(
+                "{ring:?}: used {:.0}%, at least {:.0}%; {:.1} copies",
+                median.0, min.0, median.1
+            );
         }
     }
 }

@@ -1,9 +1,9 @@
 //! Replica control on a small cluster in virtual time, with exact ring views.
 
 mod batches;
+mod capacity;
 mod cluster;
 mod content;
-mod capacity;
 mod drops;
 mod eviction;
 mod fill;
