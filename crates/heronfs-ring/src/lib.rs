@@ -17,7 +17,7 @@ mod view;
 
 pub use heronfs_proto::ring::{PeerInfo, RingMessage};
 pub use output::{ConnectionFailure, DownReason, RingEvent, RingOutput};
-pub use position_choice::{POSITION_SURPLUS_TIMEOUT, PositionChoice};
+pub use position_choice::{POSITION_SURPLUS_TIMEOUT, PositionChoice, settle_positions};
 pub use ring::{Ring, RingConfig};
 pub use swarm::{Swarm, list_swarms};
 pub use view::View;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use heronfs_proto::MAX_POSITION_COUNT;
 
-use crate::{SWARM_PEERS_PER_SIDE, View};
+use crate::{PeerInfo, SWARM_PEERS_PER_SIDE, View};
 
 /// A peer that would need fewer positions keeps one.
 const MIN_LARGE_COUNT: usize = 3;
@@ -53,6 +53,28 @@ impl PositionChoice {
             (needed_count, None)
         };
         Self { extra_count: (count - 1) as u8, surplus_since }
+    }
+}
+
+/// Gives each of `peers`, which are a whole ring, the positions that it converges to within
+/// `max_count`. Models and tests use it instead of running the peers.
+pub fn settle_positions(peers: &mut [PeerInfo], max_count: u8) {
+    let min_bytes = peers.iter().map(|peer| peer.capacity_bytes).min().unwrap_or(0);
+    // Without a passing of time the numbers only grow, so this ends.
+    loop {
+        let previous = peers.to_vec();
+        for peer in
+            peers.iter_mut().filter(|it| it.capacity_bytes / MIN_LARGE_COUNT as u64 >= min_bytes)
+        {
+            let needed_count =
+                View::from_peers(peer.clone(), previous.clone()).count_needed_positions();
+            let choice =
+                PositionChoice { extra_count: peer.extra_position_count, surplus_since: None };
+            peer.extra_position_count = choice.update(0, needed_count, max_count).extra_count;
+        }
+        if *peers == previous {
+            return;
+        }
     }
 }
 

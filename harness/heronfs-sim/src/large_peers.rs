@@ -46,10 +46,12 @@ impl Simulation {
     /// Returns whether each peer in the ring has exactly the neighbors that all positions imply.
     pub fn has_correct_views(&self) -> bool {
         let views = self.list_views().filter(|view| !view.local().detached);
-        let list_positions = |view: &View| Vec::from_iter(view.list_peers().map(|it| it.get_positions()));
+        let list_positions =
+            |view: &View| Vec::from_iter(view.list_peers().map(|it| it.get_positions()));
         views.clone().all(|view| {
             let peers = views.clone().map(|other| PeerInfo::clone(other.local()));
-            list_positions(view) == list_positions(&View::from_peers(PeerInfo::clone(view.local()), peers))
+            list_positions(view)
+                == list_positions(&View::from_peers(PeerInfo::clone(view.local()), peers))
         })
     }
 
@@ -66,7 +68,8 @@ impl Simulation {
     /// Checks that the views become correct, and that the positions and the copies then stop changing.
     pub fn check_ring_settles(&mut self, files: &[FileVersion]) {
         let get_state = |this: &Self| {
-            let counts = this.list_views().map(|it| (it.local().peer_id(), it.local().extra_position_count));
+            let counts =
+                this.list_views().map(|it| (it.local().peer_id(), it.local().extra_position_count));
             let change_count = this.counters.pulled_chunk_count + this.counters.dropped_chunk_count;
             (BTreeMap::<PeerId, u8>::from_iter(counts), change_count)
         };

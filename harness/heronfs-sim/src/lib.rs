@@ -19,6 +19,7 @@ mod full_cluster;
 mod history;
 mod host;
 mod invariants;
+mod large_peers;
 mod lost_log_run;
 mod network;
 mod peer;
@@ -34,6 +35,8 @@ pub use disk::Backup;
 pub use host::HostId;
 pub use lost_log_run::run_lost_log_seed;
 pub use peer::RetirementStart;
-pub use random_run::{RunReport, run_seed, run_seed_with_packs, run_seed_with_roles};
+pub use random_run::{
+    RunReport, run_seed, run_seed_with_large_peers, run_seed_with_packs, run_seed_with_roles,
+};
 pub use roles::IndexPeerLoad;
 pub use simulation::{Counters, Simulation};

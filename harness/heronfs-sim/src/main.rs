@@ -9,7 +9,8 @@ use std::time::Duration;
 use clap::{Parser, Subcommand};
 use heronfs_check::figures::format_summary;
 use heronfs_sim::{
-    RunReport, campus, run_lost_log_seed, run_seed, run_seed_with_packs, run_seed_with_roles,
+    RunReport, campus, run_lost_log_seed, run_seed, run_seed_with_large_peers, run_seed_with_packs,
+    run_seed_with_roles,
 };
 use parking_lot::Mutex;
 use tracing_subscriber::EnvFilter;
@@ -41,6 +42,9 @@ struct Arguments {
     /// Add storage peers, which cannot vote.
     #[arg(long, conflicts_with_all = ["lost_log", "packs"])]
     roles: bool,
+    /// Give some of 22 to 90 peers several ring positions, and change their number.
+    #[arg(long, conflicts_with_all = ["lost_log", "packs", "roles"])]
+    large_peers: bool,
     /// Stop after this many violations.
     #[arg(long, default_value_t = 20)]
     max_violations: usize,
@@ -85,6 +89,7 @@ fn run_random_seeds(arguments: &Arguments) -> ExitCode {
         (true, _) => run_lost_log_seed,
         (_, true) => run_seed_with_packs,
         _ if arguments.roles => run_seed_with_roles,
+        _ if arguments.large_peers => run_seed_with_large_peers,
         _ => run_seed,
     };
     let run_seeds = || {

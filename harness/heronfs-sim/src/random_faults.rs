@@ -51,6 +51,8 @@ enum Fault {
     Clone,
     SwapAddresses,
     NewPeers,
+    /// A peer gets another capacity, or another limit of ring positions.
+    Resize,
     /// Every peer loses power.
     Blackout,
 }
@@ -119,6 +121,8 @@ pub(crate) struct FaultInjector {
     interruption_probability: f64,
     /// The peer that the next fault is aimed at.
     focus: Option<HostId>,
+    /// The peer of the last [`Fault::Resize`].
+    resized_peer: Option<HostId>,
     /// The peers that faults may be aimed at.
     peers: Vec<HostId>,
     is_mild: bool,
@@ -161,6 +165,7 @@ impl FaultInjector {
                 .choose(random)
                 .expect("there are values"),
             focus: None,
+            resized_peer: None,
             peers,
             is_mild,
             clients,
@@ -172,6 +177,11 @@ impl FaultInjector {
             recoveries: Vec::new(),
             fault_count: 0,
         }
+    }
+
+    /// Makes about a quarter of the faults changes of a peer's size.
+    pub fn enable_resizing(&mut self) {
+        self.faults.extend(vec![Fault::Resize; self.faults.len() / 3 + 1]);
     }
 
     /// Injects faults for `duration`, then ends all of them.
@@ -244,7 +254,7 @@ impl FaultInjector {
         self.recoveries.push((simulation.now + delay, recovery));
     }
 
-    /// Returns the focus, or else a peer that is often the leader of a group.
+    /// Returns the focus, or else a peer that is often the leader of a group, or was just resized.
     fn choose_peer(&self, simulation: &mut Simulation) -> HostId {
         let group = self.groups.choose(&mut simulation.random).copied();
         let leader = group.and_then(|group| simulation.find_leader(group));
@@ -252,6 +262,7 @@ impl FaultInjector {
             .filter(|leader| self.peers.contains(leader) && simulation.random.random_bool(0.3));
         self.focus
             .or(leader)
+            .or(self.resized_peer.filter(|_| simulation.random.random_bool(0.3)))
             .unwrap_or_else(|| *self.peers.choose(&mut simulation.random).expect("there are peers"))
     }
 
@@ -370,6 +381,16 @@ impl FaultInjector {
                     }
                 }
                 simulation.swap_addresses(pair[0], pair[1]);
+            }
+            Fault::Resize => {
+                let is_large = |host_id: &HostId| {
+                    simulation.is_running(*host_id) && simulation.count_positions(*host_id) > 1
+                };
+                let mut host_ids = Vec::from_iter(self.peers.iter().copied().filter(is_large));
+                host_ids.push(self.choose_peer(simulation));
+                let host_id = *host_ids.choose(&mut simulation.random).expect("there are peers");
+                simulation.resize_peer(host_id);
+                self.resized_peer = Some(host_id);
             }
             Fault::NewPeers => {
                 let count = simulation

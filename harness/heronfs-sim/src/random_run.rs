@@ -93,17 +93,24 @@ pub fn run_seed_with_roles(seed: u64) -> RunReport {
     run_random_cluster(seed, Variant::Roles)
 }
 
+/// Like [`run_seed`], with 22 to 90 peers of which up to a fifth have several ring positions. Capacities
+/// and limits of positions change among the faults. Every third run has storage peers too.
+pub fn run_seed_with_large_peers(seed: u64) -> RunReport {
+    run_random_cluster(seed, Variant::LargePeers)
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Variant {
     Plain,
     Packs,
     Roles,
+    LargePeers,
 }
 
 fn run_random_cluster(seed: u64, variant: Variant) -> RunReport {
     let packs_files = variant == Variant::Packs;
     let is_mild = seed % MILD_SEED_PERIOD == MILD_SEED_PERIOD - 1;
-    let (mut simulation, demoted_ids) = start_cluster(seed, is_mild, variant == Variant::Roles);
+    let (mut simulation, demoted_ids) = start_cluster(seed, is_mild, variant);
     let volume: Name = "data".parse().expect("the name is valid");
     let root = RemotePath::from_volume(volume.clone());
     let build_path = |index| root.join(&format!("file{index}")).expect("the name is valid");
@@ -128,6 +135,9 @@ fn run_random_cluster(seed: u64, variant: Variant) -> RunReport {
     let groups = vec![root.group_key(), root.group_key(), RingKey::root_group()];
     let mut injector = FaultInjector::new(&mut simulation, clients, groups, is_mild);
     demoted_ids.into_iter().for_each(|host_id| simulation.demote_peer(host_id));
+    if variant == Variant::LargePeers {
+        injector.enable_resizing();
+    }
     injector.inject_faults(&mut simulation, FAULT_PHASE_DURATION);
     is_stopped.set(true);
     tracing::info!(time = ?simulation.now(), "the faults have ended");
@@ -156,6 +166,9 @@ fn run_random_cluster(seed: u64, variant: Variant) -> RunReport {
     let (files, repair_time) =
         check_convergence(&mut simulation, verifier, root.clone(), faults_ended_at);
     check_reclaim(&mut simulation, &files, retention);
+    if variant == Variant::LargePeers {
+        simulation.check_ring_settles(&files);
+    }
     if seed % FINAL_FAULT_SEED_PERIOD == 2 {
         check_repair_of_read_only_disks(&mut simulation, &files);
     }
@@ -177,7 +190,9 @@ fn run_random_cluster(seed: u64, variant: Variant) -> RunReport {
 }
 
 /// Also returns the peers to demote.
-fn start_cluster(seed: u64, is_mild: bool, has_roles: bool) -> (Simulation, Vec<HostId>) {
+fn start_cluster(seed: u64, is_mild: bool, variant: Variant) -> (Simulation, Vec<HostId>) {
+    let has_large_peers = variant == Variant::LargePeers;
+    let has_roles = variant == Variant::Roles || has_large_peers && seed % 3 == 1;
     let mut random = ChaCha8Rng::seed_from_u64(!seed);
     let mut config = SimulationConfig::new(seed);
     config.parameters.target_copies = MAX_COPIES.min(random.random_range(MIN_COPIES..10));
@@ -196,6 +211,8 @@ fn start_cluster(seed: u64, is_mild: bool, has_roles: bool) -> (Simulation, Vec<
     let mut simulation = Simulation::new(config);
     // Above 20 peers swarms are partial, and above 41 neighbor sets are.
     let peer_count = match random.random_range(0..20) {
+        _ if has_large_peers && has_roles => random.random_range(20..30),
+        _ if has_large_peers => random.random_range(22..=70),
         0 => random.random_range(42..60),
         1..4 => random.random_range(15..42),
         4..9 if !is_mild => random.random_range(3..9),
@@ -213,6 +230,15 @@ fn start_cluster(seed: u64, is_mild: bool, has_roles: bool) -> (Simulation, Vec<
         let zone = format!("zone{}", index % zone_count);
         let uptime = UptimeRating::from_setting(random.random_bool(0.7));
         simulation.add_peer(PeerSettings { zone, uptime, ..PeerSettings::default() });
+    }
+    if has_large_peers {
+        let large_count = random.random_range(1..=peer_count / 5);
+        for &host_id in simulation.list_peers().sample(&mut random, large_count) {
+            simulation.scale_capacity(
+                host_id,
+                *[10, 50, 1000].choose(&mut random).expect("there are factors"),
+            );
+        }
     }
     simulation.list_peers().into_iter().for_each(|host_id| simulation.start_peer(host_id));
     simulation.advance_time(Duration::from_secs(4));

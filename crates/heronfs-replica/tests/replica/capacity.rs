@@ -5,7 +5,7 @@ use heronfs_proto::{
     ChunkSize, Contact, Incarnation, MAX_COPIES, MAX_POSITION_COUNT, MIN_COPIES, PeerId, RingKey,
 };
 use heronfs_replica::rank_for_placement;
-use heronfs_ring::{PeerInfo, PositionChoice, View, list_swarms};
+use heronfs_ring::{PeerInfo, list_swarms, settle_positions};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -34,17 +34,7 @@ impl Ring {
             PeerInfo { capacity_bytes, ..PeerInfo::new(contact, Incarnation(0)) }
         }));
         peers.sort_by_key(PeerInfo::peer_id);
-        for _ in 0..5 {
-            let previous = peers.clone();
-            for peer in peers.iter_mut().filter(|peer| peer.capacity_bytes > WORKSTATION_BYTES) {
-                let view = View::from_peers(peer.clone(), previous.clone());
-                let (extra_count, needed_count) =
-                    (peer.extra_position_count, view.count_needed_positions());
-                let choice = PositionChoice { extra_count, surplus_since: None };
-                peer.extra_position_count =
-                    choice.update(0, needed_count, self.max_position_count).extra_count;
-            }
-        }
+        settle_positions(&mut peers, self.max_position_count);
         peers
     }
 

@@ -149,20 +149,8 @@ fn choose_positions(capacities: impl Iterator<Item = u64>) -> Vec<usize> {
         let contact = Contact { peer_id, address: get_address(index) };
         PeerInfo { capacity_bytes, ..PeerInfo::new(contact, Incarnation(0)) }
     }));
-    for _ in 0..10 {
-        let previous = peers.clone();
-        for peer in &mut peers {
-            let view = View::from_peers(peer.clone(), previous.clone());
-            let choice =
-                PositionChoice { extra_count: peer.extra_position_count, surplus_since: None };
-            let choice = choice.update(0, view.count_needed_positions(), u8::MAX);
-            peer.extra_position_count = choice.extra_count;
-        }
-        if peers == previous {
-            return peers.iter().map(|peer| peer.get_positions().count()).collect();
-        }
-    }
-    panic!("the positions keep changing");
+    heronfs_ring::settle_positions(&mut peers, u8::MAX);
+    peers.iter().map(|peer| peer.get_positions().count()).collect()
 }
 
 #[test]

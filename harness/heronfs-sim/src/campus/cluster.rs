@@ -27,6 +27,8 @@ const TICK: Duration = Duration::from_millis(100);
 const PULL_TICK: Duration = Duration::from_millis(25);
 /// The capacity of a building's uplink, in host links.
 const BUILDING_LINK_COUNT: u32 = 10;
+/// The capacity of a server, in workstations.
+const SERVER_FACTOR: u64 = 50;
 const SAMPLE_INTERVAL_SECONDS: u64 = 5;
 const MIN_CAPACITY_BYTES: f64 = 100e9;
 /// The peers start in ring order within this time, so that few snapshots are in memory at once.
@@ -97,6 +99,13 @@ impl Campus {
         let mut peers: Vec<_> = (0..peer_count).map(add_peer).collect();
         peers.sort_by_key(PeerInfo::peer_id);
         store_neighbors(&mut simulation, &peers);
+        if options.servers > 0 {
+            heronfs_ring::settle_positions(&mut peers, heronfs_proto::MAX_POSITION_COUNT);
+        }
+        for peer in &peers {
+            simulation
+                .set_stored_positions(HostId(peer.host_id as usize), peer.extra_position_count);
+        }
         let ring_order: Vec<_> = peers.iter().map(|peer| HostId(peer.host_id as usize)).collect();
         assign_tiers(&mut peers, &Vec::from_iter(ring_order.iter().copied().map(get_rating)));
         dataset.place_copies(&mut simulation, peers, options.copies);
@@ -300,7 +309,8 @@ pub fn build_settings(
         role: PeerRole::Index,
         max_position_count: heronfs_proto::MAX_POSITION_COUNT,
         zone: zone.unwrap_or_default(),
-        capacity_bytes: capacity_bytes as u64,
+        capacity_bytes: capacity_bytes as u64
+            * if index < options.servers { SERVER_FACTOR } else { 1 },
         uptime,
         busy_flags: [false; 2],
     }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use heronfs_proto::{BlobId, CHUNKS_PER_SEGMENT, ChunkBitmap, ChunkSize, SegmentId, VolumeId};
 use heronfs_replica::rank_for_placement;
-use heronfs_ring::{PeerInfo, SWARM_PEERS_PER_SIDE};
+use heronfs_ring::{PeerInfo, list_swarms};
 use rand::{Rng, RngExt};
 
 use crate::{HostId, Simulation};
@@ -68,15 +68,13 @@ impl Dataset {
         mut peers: Vec<PeerInfo>,
         copy_count: u8,
     ) {
+        let peer_ids = Vec::from_iter(peers.iter().map(PeerInfo::peer_id));
+        let find_peer = |peer_id| peer_ids.partition_point(|&other_id| other_id < peer_id);
+        let swarms = list_swarms(peers.clone());
         for &(segment_id, chunks) in &self.segments {
             let key = segment_id.ring_key();
-            let successor_index =
-                peers.partition_point(|peer| peer.peer_id().ring_key() < key) as isize;
-            let radius = SWARM_PEERS_PER_SIDE as isize;
-            let members = (0..radius).flat_map(|offset| [offset, -1 - offset]).map(|offset| {
-                let index = (successor_index + offset).rem_euclid(peers.len() as isize) as usize;
-                (&peers[index], true)
-            });
+            let swarm_index = swarms.partition_point(|(range, _)| range.last < key) % swarms.len();
+            let members = swarms[swarm_index].1.iter().map(|&id| (&peers[find_peer(id)], true));
             let holders: Vec<_> = rank_for_placement(key, ChunkSize::DEFAULT, members)
                 .take(copy_count.into())
                 .collect();
@@ -86,7 +84,7 @@ impl Dataset {
                 "the swarm of {segment_id:?} is full"
             );
             for holder in holders {
-                let index = peers.partition_point(|peer| peer.peer_id() < holder.peer_id);
+                let index = find_peer(holder.peer_id);
                 peers[index].used_bytes +=
                     u64::from(chunks.count_ones()) * ChunkSize::DEFAULT.bytes();
                 simulation.insert_chunks(HostId(peers[index].host_id as usize), segment_id, chunks);

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use heronfs_check::figures::Report;
+use heronfs_peer::PeerCore;
 use heronfs_ring::MAX_NEIGHBOR_COUNT;
 
 use super::cluster::Campus;
@@ -32,12 +33,21 @@ pub fn run_idle(options: &CampusOptions, seed: u64) -> Report {
         .collect();
     let stored_count = campus.dataset.count_chunks() * u64::from(options.copies);
     let segment_count: usize = cores.iter().map(|core| core.replica().count_known_segments()).sum();
+    let (servers, workstations) = cores.split_at(options.servers.min(cores.len()));
     let max_neighbor_count =
-        cores.iter().map(|core| core.view().count_neighbors()).max().unwrap_or(0);
+        workstations.iter().map(|core| core.view().count_neighbors()).max().unwrap_or(0);
     let mut report = Report::default();
     report.add_figure("chunks_per_peer", stored_count as f64 / peer_count);
     report.add_figure("known_segments_per_peer", segment_count as f64 / peer_count);
     report.check_figure("max_neighbors", max_neighbor_count as f64, MAX_NEIGHBOR_COUNT as f64);
+    let mut add_server_figure = |name, count: fn(&PeerCore) -> usize| {
+        if let Some(max_count) = servers.iter().map(|core| count(core)).max() {
+            report.add_figure(&format!("max_server_{name}"), max_count as f64);
+        }
+    };
+    add_server_figure("positions", |core| core.view().local().get_positions().count());
+    add_server_figure("neighbors", |core| core.view().count_neighbors());
+    add_server_figure("known_segments", |core| core.replica().count_known_segments());
     report.add_figure("events_per_peer_per_s", get_rate(after.event_count - before.event_count));
     report.add_figure(
         "messages_per_peer_per_s",

@@ -65,6 +65,9 @@ pub struct CampusOptions {
     /// Gives every peer this capacity, instead of four times the mean of the stored bytes.
     #[arg(long, conflicts_with = "uneven_disks")]
     pub capacity_gb: Option<u32>,
+    /// Makes this many peers 50 times larger, so that they take several ring positions.
+    #[arg(long, default_value_t = 0)]
+    pub servers: usize,
     /// The number of copies written.
     #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u8).range(3..=6))]
     pub copies: u8,

@@ -132,6 +132,11 @@ impl Simulation {
         self.hosts[host_id.0].disk.content.recent_neighbors = contacts;
     }
 
+    /// Stores the number of extra ring positions with which the peer on `host_id` starts next.
+    pub fn set_stored_positions(&mut self, host_id: HostId, extra_count: u8) {
+        self.hosts[host_id.0].disk.content.positions.extra_count = extra_count;
+    }
+
     /// Returns whether the host has a peer process, which may be paused.
     pub fn is_running(&self, host_id: HostId) -> bool {
         self.hosts[host_id.0].peer.is_some()

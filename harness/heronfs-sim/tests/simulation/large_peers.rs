@@ -1,5 +1,6 @@
 //! Peers with several ring positions join, shrink and leave.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use heronfs_ring::POSITION_SURPLUS_TIMEOUT;
@@ -28,10 +29,18 @@ fn count_pulls(cluster: &Cluster) -> u64 {
     cluster.counters().pulled_chunk_count
 }
 
-/// Advances until no copy is outside its swarm, and asserts at each step that a chunk has 5 or 6 copies.
+/// Advances until no copy is outside its swarm. Asserts at each step that a chunk has 5 or 6 copies,
+/// and at the end that each pull has given a chunk a lasting holder. Returns the number of pulls.
 #[track_caller]
-fn wait_for_moves(cluster: &mut Cluster, files: &[FileVersion]) {
-    let start = cluster.now();
+fn wait_for_moves(cluster: &mut Cluster, files: &[FileVersion]) -> usize {
+    let list_copies = |cluster: &Cluster| {
+        let holders = files.iter().map(|&file| cluster.list_file_holders(file)).enumerate();
+        BTreeSet::from_iter(
+            holders.flat_map(|(index, ids)| ids.into_iter().map(move |id| (index, id))),
+        )
+    };
+    let (start, initial_copies, pull_count) =
+        (cluster.now(), list_copies(cluster), count_pulls(cluster));
     while cluster.now() < start + 20 * SECOND || cluster.count_guest_copies() > 0 {
         cluster.advance_time(SECOND / 20);
         let counts = Vec::from_iter(files.iter().flat_map(|&file| cluster.count_live_copies(file)));
@@ -39,27 +48,24 @@ fn wait_for_moves(cluster: &mut Cluster, files: &[FileVersion]) {
         assert!(cluster.now() < start + 300 * SECOND, "the copies have not moved");
     }
     cluster.check_ring_settles(files);
+    let moved_count = list_copies(cluster).difference(&initial_copies).count();
+    assert_eq!(count_pulls(cluster) - pull_count, moved_count as u64);
+    moved_count
 }
 
 #[test]
 fn adding_and_shrinking_servers_moves_each_displaced_copy_once() {
     let mut cluster = Cluster::start(1, PEER_COUNT);
     let mut files = write_files(&mut cluster, "old");
-    let (servers, pull_count) = (add_servers(&mut cluster, 4), count_pulls(&cluster));
-    cluster.advance_time(20 * SECOND);
+    let servers = add_servers(&mut cluster, 4);
+    assert!(wait_for_moves(&mut cluster, &files) > 20);
     assert!(servers.iter().all(|&server| cluster.count_positions(server) >= 6));
-    let guest_count = cluster.count_guest_copies() as u64;
-    assert!(guest_count > 20, "guest_count is {guest_count}");
-    wait_for_moves(&mut cluster, &files);
-    assert_eq!(count_pulls(&cluster) - pull_count, guest_count);
 
     files.extend(write_files(&mut cluster, "new"));
-    let (stored_count, pull_count) = (cluster.count_stored_chunks(servers[0]), count_pulls(&cluster));
+    let stored_count = cluster.count_stored_chunks(servers[0]);
     cluster.update_settings(servers[0], |settings| settings.max_position_count = 1);
-    wait_for_moves(&mut cluster, &files);
-    let moved_count = count_pulls(&cluster) - pull_count;
-    assert!(moved_count > 10, "moved_count is {moved_count}");
-    assert_eq!(stored_count - cluster.count_stored_chunks(servers[0]), moved_count);
+    assert!(wait_for_moves(&mut cluster, &files) > 20);
+    assert!(cluster.count_stored_chunks(servers[0]) < stored_count * 2 / 3);
 }
 
 #[test]

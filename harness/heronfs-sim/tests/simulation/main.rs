@@ -6,6 +6,7 @@ mod fast_reads;
 mod fixture;
 mod hosts;
 mod index;
+mod large_peers;
 mod last_copies;
 mod lost_logs;
 mod random_runs;

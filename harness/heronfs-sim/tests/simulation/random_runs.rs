@@ -47,3 +47,8 @@ fn packed_files_survive_random_faults_while_their_neighbors_are_reclaimed() {
 fn random_runs_with_storage_peers_violate_nothing() {
     (0..4).for_each(|seed| _ = run_seed_with_roles(seed));
 }
+
+#[test]
+fn random_runs_with_large_peers_violate_nothing() {
+    (0..2).for_each(|seed| _ = heronfs_sim::run_seed_with_large_peers(seed));
+}
