@@ -254,7 +254,14 @@ impl Penalties {
         let count_copies = |peer: &Contact| chain.count_zone_copies(peer, others.clone());
         // As in a placement, a second copy in a zone costs less than a contended link.
         let max_count = count_copies(&holder).max(usize::from(others.clone().count() > 1));
-        let spares = usable.filter(|(_, it)| !is_excluded(it.peer_id) && !is_local(it));
+        // A collision with another of this writer's chains is no better than one with another writer.
+        let max_load = match contention {
+            Contention::Download => usize::MAX,
+            Contention::Upload => loads.get_load(peer_id).saturating_sub(1),
+        };
+        let spares = usable.filter(|(_, it)| {
+            !is_excluded(it.peer_id) && !is_local(it) && loads.get_load(it.peer_id) <= max_load
+        });
         let spare = spares.min_by_key(|(_, it)| (count_copies(it), loads.get_load(it.peer_id)));
         if let Some((spare_index, &spare)) = spare.filter(|(_, it)| count_copies(it) <= max_count) {
             tracing::debug!(%peer_id, spare_id = %spare.peer_id, ?contention, "replacing a contended holder");
@@ -465,6 +472,18 @@ pub(crate) mod tests {
         assert_eq!(loads.count_chains(), 4);
         drop(chains);
         assert_eq!((loads.count_chains(), loads.get_load(PeerId(0))), (0, 0));
+    }
+
+    #[test]
+    fn only_a_download_moves_a_chain_to_a_holder_of_another_chain() {
+        let mut loads = HolderLoads::default();
+        let chains = [(); 2].map(|()| Chain::new((0..4).map(build_contact).collect(), 2));
+        chains.iter().for_each(|chain| drop(claim_ids(&mut loads, chain)));
+        for (contention, expected) in [(Upload, [0, 1]), (Download, [2, 1])] {
+            let (now, penalties) = (BootTime::ZERO, Penalties::default());
+            penalties.replace_holder(now, &chains[0], PeerId(0), contention, &loads, |_| false);
+            assert_eq!(claim_ids(&mut loads, &chains[0]), expected);
+        }
     }
 
     #[test]

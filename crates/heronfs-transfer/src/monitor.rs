@@ -24,6 +24,9 @@ const BACKLOG_FACTOR: u32 = 3;
 const MIN_RATE_SHARE: f64 = 0.6;
 /// A head is expected to take at most this many times as long as recent heads did.
 const HEAD_FACTOR: u32 = 2;
+/// The tolerance for lag grows with the number of a writer's chains through a holder, up to this one.
+/// More occur only in a small cluster, where the heads are shared alike.
+const MAX_TOLERATED_LOAD: usize = 3;
 /// With this many parallel chains, a head changes only if it is slower than the mean by the factor.
 const MIN_COMPARED_CHAIN_COUNT: usize = 3;
 const HEAD_CHANGE_FACTOR: f64 = 1.4;
@@ -398,6 +401,9 @@ impl ChainMonitor {
             (None, Some((duration, _))) => HEAD_FACTOR * duration.max(self.link_delay),
             (None, None) => return,
         };
+        // A holder that this writer's chains share gives each only its part, and so do those behind it.
+        let loads = attempt.list_holders().map(|holder| self.holder_loads.get_load(holder.peer_id));
+        let expected = expected * loads.max().unwrap_or(1).clamp(1, MAX_TOLERATED_LOAD) as u32;
         let (lag, threshold) = (now - attempt.last_event, expected.max(MIN_LAG));
         if lag.min(now - self.last_bypass) < threshold {
             return;

@@ -225,3 +225,14 @@ fn among_parallel_chains_only_a_slower_head_changes() {
     }
     assert_eq!(chains.each_ref().map(|chain| monitor.has_normal_head(chain)), [true, true, false]);
 }
+
+#[test]
+fn chain_through_a_holder_of_two_chains_gets_twice_the_time() {
+    let (mut writer, other_chain) = (Writer::new(4), Writer::new(1).chain);
+    for chain in [&writer.chain, &other_chain] {
+        writer.monitor.claim_holders(get_time(0), chain, |_| false);
+    }
+    let attempt = writer.send_chunk(0, &[Stored, Received]);
+    assert_eq!(writer.list_bypassed(5, &attempt), []);
+    assert_eq!(writer.list_bypassed(6, &attempt), [2]);
+}
