@@ -120,6 +120,45 @@ fn commits_do_not_wait_for_a_checkpoint_or_for_a_slow_transaction() {
 }
 
 #[test]
+fn full_log_waits_for_a_stalled_checkpoint() {
+    let mut cluster = Cluster::with_group(11, 3);
+    let voters = cluster.list_voters();
+    cluster.write_entries(1500);
+    cluster.peers[voters[2]].max_job_delay = seconds(100_000);
+    let is_written = |number: &usize| cluster.write(voters[0], &number.to_string()).is_ok();
+    let write_count = (0..1000).take_while(is_written).count();
+    assert!((500..LOG_BYTES / PAGE_BYTES - 1500).contains(&write_count), "{write_count} writes");
+    cluster.peers[voters[2]].max_job_delay = seconds(0);
+    assert!(list_names_on_disk(&mut cluster, voters[2]).len() >= 1500 + write_count);
+}
+
+#[test]
+fn restart_repeats_the_commands_that_were_applied_before_the_last_sync() {
+    let mut cluster = Cluster::with_group(12, 3);
+    cluster.write_entries(10);
+    cluster.wait_until_settled(3);
+    let applied_index = cluster.get_report(2).unwrap().applied_index;
+    cluster.write_entries(1);
+    cluster.isolate(&[2]);
+    cluster.start(2);
+    assert_eq!(cluster.get_report(2).unwrap().applied_index, applied_index);
+}
+
+#[test]
+fn read_error_in_a_job_leaves_no_state_without_its_entries() {
+    let mut cluster = Cluster::with_group(13, 3);
+    cluster.write_batches(0, 8);
+    let name = cluster.list_names(0).into_iter().nth(1000).unwrap();
+    cluster.make_reads_cold(3);
+    cluster.write_entries(10);
+    cluster.wait_until_settled(3);
+    cluster.peers[2].storage.fail_reads(1);
+    assert!(cluster.read(2, &name).is_err());
+    cluster.check_voters(3, 2010);
+    assert_eq!(cluster.snapshot_page_count, 0);
+}
+
+#[test]
 fn log_starts_only_at_feature_level_3() {
     let mut cluster = start_group_at_level_2(4);
     cluster.write_entries(20);
