@@ -145,7 +145,7 @@ fn restart_repeats_the_commands_that_were_applied_before_the_last_sync() {
 }
 
 #[test]
-fn read_error_in_a_job_leaves_no_state_without_its_entries() {
+fn voter_replays_its_log_after_a_failed_job() {
     let mut cluster = Cluster::with_group(13, 3);
     cluster.write_batches(0, 8);
     let name = cluster.list_names(0).into_iter().nth(1000).unwrap();

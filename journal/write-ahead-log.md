@@ -1,0 +1,81 @@
+# A write-ahead log for the index
+
+## Problem
+
+Every sync of a voter was a durable commit of redb, which copies the path to each changed leaf. A trace had shown 65 KiB in 14 scattered writes for
+one `unlink`. In a volume of a million files, `measure_index_writes` found 80 KiB in 17 writes. The target was 8 KiB, checkpoints included.
+
+## Options
+
+| option | verdict |
+|---|---|
+| `raft-engine` 0.4.2 | Not built. It is made for many groups, but its source has 15,400 lines and 27 dependencies, lists its directory past its `FileSystem` trait, recovers on a thread pool and reads the clock. The simulator could not drive it. Idle groups need its own rewriting, and tying it to the state file would still be our code. |
+| `okaywal` 0.3.1 | Not built or evaluated beyond its registry entry. It would replace only the page format, about 200 lines, and none of the scheduling. |
+| Our own segments as the only copy of entries | Not built. An idle group pins a segment until its entries are rewritten, and the rollback to 0.2.0 needs the table of entries anyway. |
+| Our own ring as a redo log of redb (chosen) | A checkpoint stores everything, so nothing pins the ring, and the formats below level 3 are the case "no log". Each entry is written twice, which costs about 0.2 KiB. |
+
+Decisions within that:
+
+- **Three kinds of change are logged:** entries, promises and applied positions. Any other write makes the next sync a checkpoint. That is the default, so a new kind of write is safe.
+- **Applied positions are replayed.** Raft would apply the entries again by itself. But the rules for old disks read the root group's applied state when the database opens, and
+  would have seen a state that is thousands of entries old.
+- **A frame has whole pages.** Packing frames would let a torn write damage an acknowledged one, and the disk writes 4 KiB either way.
+- **The ring is filled with zeros as it grows,** so the first 2,048 commits of a file cost up to twice. A restart keeps the file, and only changes the log's ID.
+- **Checkpoints run beside frames.** All voters reach the limit at the same entry, and up to 24 MiB of scattered pages would have stalled them together.
+- **A mismatch of the two files is corruption,** although the state file alone is a valid old disk. Three old disks can silently roll an index back; three empty ones stop the recovery.
+- **A damaged last frame without a confirmation is a torn write.** Checksums for each sector could tell a flipped bit from a tear, but only if disks never garble a sector in a power cut. If they
+  do, every voter would discard its index at once.
+- **A disk that is short of space has no log.** Otherwise a voter could acknowledge writes for whose checkpoint, or replay, it has no space.
+
+## Results
+
+Measured with release builds, on tmpfs and 3 cores of a guest with a load average of 50 to 80. One run each, with 3 voters, a million files and 10,000 removals.
+
+| a voter's cost of one `unlink` | before | the log | and ordered nonces |
+|---|---|---|---|
+| In the order of the listing | 80.2 KiB, 16.9 writes | 11.1 KiB, 1.36 writes | 7.2 KiB, 1.12 writes |
+| At random | 104.7 KiB, 24.5 writes | 23.6 KiB, 4.32 writes | 17.9 KiB, 3.23 writes |
+| fsyncs | 1.01 | 1.00 | 1.01 |
+
+The outcome of each request is stored under its nonce, so a random nonce changed a page of its own in every checkpoint. A nonce now starts with the index's sequence number.
+
+**Random removals miss the target.** A file has a record by its name and one by its version. Among a million files, a checkpoint rarely has two removals in one leaf, so two pages and the frame
+give at least 12 KiB. The rest is probably branch pages. Less would need a log-structured state, or checkpoints that are about a hundred times as far apart.
+
+| median warm write, 9 voters, three alternating runs | ms |
+|---|---|
+| 0.2.0 | 2.44, 2.61, 2.40 |
+| Before | 3.74, 3.27, 2.90 |
+| With the log | 2.23, 2.43, 1.83 |
+
+The median `stat` of those runs was 0.95, 0.77 and 0.86 ms in 0.2.0; 1.16, 0.82 and 0.86 before; and 1.08, 1.33 and 1.01 with the log. Its path did not change, and the difference was not investigated.
+
+While a Raft snapshot is open, redb reuses no page that a checkpoint has stored. It does reuse the others, but only once the snapshot's own state is in a checkpoint. Over 1,000 commits a source
+grew by 11.7 MB with the log alone, and by 0.8 MB with a checkpoint after the opening (simulated). The growth still follows the amount of changed data.
+
+With 2,000 groups on a peer, one commit in each took 2 fsyncs, the log stayed at 8 MiB, and opening the database with its replay took 0.2 s (simulated disk, debug build).
+
+## What failed
+
+- The confirmation first had an fsync, which broke the rule that an idle group makes none. It is now an unsynced page that the next frame overwrites.
+- The file first grew in steps of 256 KiB, and a disk that was short of space kept it. Two tests of freed space noticed.
+- redb truncates its file after its last fsync, so a compaction's result stayed in the queue once no second sync followed.
+- A replay fills redb's cache. The tests of cold reads now restart a peer twice.
+
+## Checks
+
+The simulated disk now fails in the middle of a job, and stores any subset of the unsynced pages and sectors. It also garbles sectors of the log.
+
+Each of these changes fails a test: no fsync of a frame, no logged promise, no logged applied position, no checkpoint for other writes, a ring that overruns a stalled checkpoint, a checkpoint that names
+a log before its first page is durable, no checkpoint at a close, and none after the opening of a Raft snapshot.
+
+Of the simulator's seeds 10000 to 10999, one left a small index unavailable before the change, and one after it. None failed a safety check. Those two, and two seeds of an earlier commit, are known limits:
+
+| seed, at commit | cause |
+|---|---|
+| 10262, e9c0c11a | Retirements shrank the group to 4 voters, of which two were then restored to images without its log. |
+| 10414, e9c0c11a | Retirements shrank it to 5 or fewer. One voter was restored without the log, and its disk stayed read-only. |
+| 10688, 2b47c17b | Two of 3 voters had disks that stayed read-only. |
+| 10858, with the log | Retirements shrank it to 4, and one voter was restored without the log. |
+
+A group of that size needs every voter for a recovery, and in a large cluster a peer without the log does not count, because a healthy peer lacks it too.
