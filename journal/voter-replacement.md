@@ -129,3 +129,6 @@ Found by reading, and left as it is:
 - redb holds the lock of a part of its write buffer while it writes. Once 64 MiB are queued for a stalled disk, a read job can wait for that lock on the
   service's thread. The voter then stops answering, as in 0.2.0. Closing the database also waits for a stalled job.
 - An import whose number of records differs from the offer counts as corruption, and discards the learner's whole database. That needs two voters with different states.
+
+A later review of the rule for learners that are short of space found one more fault, which was older than that rule. An invitation blocks the next one for 0.5 s and is repeated
+after 3 s, so six better peers that did not answer kept a seventh from ever being invited. Peers whose invitations have expired now come last, the earliest first.
