@@ -38,9 +38,11 @@ impl BlockSet {
         }
     }
 
-    /// Sets those of `words` whose index is in `word_indexes`.
-    pub fn set_words_within(&mut self, words: &[(u32, u64)], word_indexes: Range<u32>) {
-        for &(word_index, word) in words.iter().filter(|(index, _)| word_indexes.contains(index)) {
+    /// Sets those of `words` whose index is in the sorted `word_indexes`.
+    pub fn set_words_within(&mut self, words: &[(u32, u64)], word_indexes: &[u32]) {
+        for &(word_index, word) in
+            words.iter().filter(|(it, _)| word_indexes.binary_search(it).is_ok())
+        {
             self.set_word(word_index, word);
         }
     }
@@ -87,8 +89,9 @@ impl BlockSet {
         self.set_range(index..index.saturating_add(1), false);
     }
 
-    pub fn retain_words(&mut self, word_indexes: Range<u32>) {
-        self.words.retain(|(word_index, _)| word_indexes.contains(word_index));
+    /// Removes the words whose index is not in the sorted `word_indexes`.
+    pub fn retain_words(&mut self, word_indexes: &[u32]) {
+        self.words.retain(|(word_index, _)| word_indexes.binary_search(word_index).is_ok());
     }
 
     /// Returns the nonzero words with their indexes, in increasing order.

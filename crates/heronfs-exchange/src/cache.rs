@@ -10,7 +10,6 @@ use heronfs_proto::BlobId;
 
 use crate::block::{Block, BlockId};
 use crate::block_set::BlockSet;
-use crate::subscription::Bitmap;
 
 /// Leaves room for buffers and code below the client's limit of 256 MiB.
 const CAPACITY_BYTES: usize = 144 << 20;
@@ -57,7 +56,7 @@ impl BlockCache {
     }
 
     pub fn contains_block(&self, block_id: BlockId) -> bool {
-        self.blobs.get(&block_id.blob_id).is_some_and(|blob| blob.indexes.contains(block_id.index))
+        self.get_indexes(block_id.blob_id).is_some_and(|it| it.contains(block_id.index))
     }
 
     pub fn iter_blocks(
@@ -69,14 +68,8 @@ impl BlockCache {
         blocks.into_iter().flatten().map(|(&index, block)| (index, block))
     }
 
-    pub fn read_bitmap(&self, blob_id: BlobId, first_word_index: u32) -> Bitmap {
-        let mut bitmap = Bitmap::default();
-        if let Some(blob) = self.blobs.get(&blob_id) {
-            for (word, word_index) in bitmap.iter_mut().zip(first_word_index..) {
-                *word = blob.indexes.get_word(word_index);
-            }
-        }
-        bitmap
+    pub fn get_indexes(&self, blob_id: BlobId) -> Option<&BlockSet> {
+        self.blobs.get(&blob_id).map(|blob| &blob.indexes)
     }
 
     pub fn insert_block(&mut self, block_id: BlockId, block: Block) {

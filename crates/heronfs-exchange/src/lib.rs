@@ -24,7 +24,7 @@ pub use block_receiver::BlockReceiver;
 pub use exchange::{BlockStream, Exchange, ExchangeConfig, Locator, StreamEvent, WorkerFactory};
 pub use scheduler::{Extent, MAX_READ_AHEAD_BLOCKS, MAX_WINDOW_BLOCKS, MIN_DISK_SPEEDUP};
 pub use server::*;
-pub use subscription::Bitmaps;
+pub use subscription::BitmapWord;
 pub use tracker::Admission;
 // The simulator drives the scheduler itself.
 pub use scheduler::{Output, ReceivedBlock, Scheduler, SourceId, StreamId};

@@ -15,7 +15,7 @@ use crate::block::{Block, BlockId};
 use crate::exchange::SharedExchange;
 use crate::scheduler::Scheduler;
 use crate::server::{Backend, BlockProvider, Uplink, serve_connection};
-use crate::subscription::Bitmaps;
+use crate::subscription::BitmapWord;
 
 /// A reader serves at most this many others, and refuses further connections.
 const MAX_SERVED_READERS: usize = 48;
@@ -76,8 +76,7 @@ impl BlockProvider for Scheduler {
         Vec::new()
     }
 
-    fn read_bitmaps(&mut self, _: BootTime, blob_id: BlobId, first_word_index: u32) -> Bitmaps {
-        let available = self.read_bitmap(blob_id, first_word_index);
-        Bitmaps { available, ..Bitmaps::default() }
+    fn read_bitmap(&mut self, _: BootTime, blob_id: BlobId, words: &mut [BitmapWord]) {
+        self.add_available_blocks(blob_id, words);
     }
 }

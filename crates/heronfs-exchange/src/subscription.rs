@@ -1,10 +1,10 @@
-//! What a sharing reader has told another about a window of its bitmap of one blob.
+//! What a sharing reader has told another about some words of its bitmap of one blob.
 
-use std::ops::Range;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use heronfs_proto::BlobId;
-use heronfs_proto::read::{ADVERTISED_WORD_COUNT, SourceMessage};
+use heronfs_proto::read::{ADVERTISED_WORD_COUNT, MAX_FURTHER_WORDS, SourceMessage};
 
 /// The shortest interval between `Have` messages sent without a block. Each costs both ends a wake-up
 /// and a packet, whereas the one that is sent with every block is free.
@@ -17,28 +17,29 @@ const MIN_CHANGED_BLOCKS: u32 = 32;
 const MIN_GROWTH_DIVISOR: u32 = 4;
 /// Any number suffices after this many intervals without a further block.
 const MAX_UNCHANGED_INTERVALS: u32 = 2;
-/// The words of a subscription.
-pub type Bitmap = [u64; ADVERTISED_WORD_COUNT as usize];
 
-/// Returns the indexes of the words of a subscription at the block `position`.
-pub(crate) fn get_subscribed_words(position: u32) -> Range<u32> {
-    position / u64::BITS..position / u64::BITS + ADVERTISED_WORD_COUNT
+/// Returns the sorted indexes of the words of a subscription.
+pub(crate) fn list_subscribed_words(position: u32, further_indexes: &[u32]) -> Vec<u32> {
+    let first_indexes = position / u64::BITS..position / u64::BITS + ADVERTISED_WORD_COUNT;
+    let indexes = first_indexes.chain(further_indexes.iter().copied().take(MAX_FURTHER_WORDS));
+    Vec::from_iter(BTreeSet::from_iter(indexes.filter(|&index| index <= u32::MAX / u64::BITS)))
 }
 
-/// What a sharing reader has in the window of a subscription.
-#[derive(Default)]
-pub struct Bitmaps {
+/// What a sharing reader has of 64 blocks.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct BitmapWord {
+    /// The index of the first block, divided by 64.
+    pub index: u32,
     /// The blocks in memory.
-    pub available: Bitmap,
+    pub available: u64,
     /// The blocks that it would load from its disk.
-    pub stored: Bitmap,
+    pub stored: u64,
 }
 
 #[derive(Default)]
 pub(crate) struct Subscription {
-    first_word_index: u32,
-    advertised: Bitmap,
-    advertised_stored: Bitmap,
+    /// Sorted by index.
+    advertised: Vec<BitmapWord>,
     is_answered: bool,
     /// The changes that are withheld, and the intervals since their number has changed.
     withheld_count: u32,
@@ -46,62 +47,71 @@ pub(crate) struct Subscription {
 }
 
 impl Subscription {
-    /// Starts the window at the word of the block `position`.
-    pub fn move_window(&mut self, position: u32) {
-        let shift = (position / u64::BITS).wrapping_sub(self.first_word_index);
-        for bitmap in [&mut self.advertised, &mut self.advertised_stored] {
-            let get_word = |index: usize| bitmap.get(shift.wrapping_add(index as u32) as usize);
-            *bitmap = std::array::from_fn(|index| get_word(index).copied().unwrap_or(0));
-        }
-        self.first_word_index = position / u64::BITS;
+    /// Applies [`heronfs_proto::read::ReaderMessage::Subscribe`].
+    pub fn select_words(&mut self, position: u32, further_indexes: &[u32]) {
+        let find_word = |index| match self.advertised.binary_search_by_key(&index, |it| it.index) {
+            Ok(offset) => self.advertised[offset],
+            Err(_) => BitmapWord { index, ..BitmapWord::default() },
+        };
+        self.advertised =
+            list_subscribed_words(position, further_indexes).into_iter().map(find_word).collect();
         (self.withheld_count, self.unchanged_interval_count) = (0, 0);
     }
 
-    /// Returns the messages that advertise the changes. `read_bitmaps` gets the index of the window's
-    /// first word. `is_queue_empty` says that no block follows.
+    /// Returns the messages that advertise the changes. `read_bitmap` fills empty words.
+    /// `is_queue_empty` says that no block follows.
     pub fn take_messages(
         &mut self,
         blob_id: BlobId,
         is_queue_empty: bool,
-        read_bitmaps: impl FnOnce(u32) -> Bitmaps,
+        read_bitmap: impl FnOnce(&mut [BitmapWord]),
     ) -> Vec<SourceMessage> {
-        let Bitmaps { available, stored } = read_bitmaps(self.first_word_index);
-        let words = replace_words(&mut self.advertised_stored, stored, self.first_word_index);
+        let clear_word =
+            |word: &BitmapWord| BitmapWord { index: word.index, ..BitmapWord::default() };
+        let mut current = Vec::from_iter(self.advertised.iter().map(clear_word));
+        read_bitmap(&mut current);
+        let words = self.replace_words(&current, |word| &mut word.stored);
         let stored = (!words.is_empty()).then_some(SourceMessage::Stored { blob_id, words });
         // The reader waits for the first answer, even an empty one, before it asks another zone.
         let is_due = !std::mem::replace(&mut self.is_answered, true) || stored.is_some();
-        let may_withhold = is_queue_empty && !is_due && self.advertised_stored == Bitmap::default();
-        let words = self.take_changes(may_withhold, available);
+        let may_withhold = is_queue_empty && !is_due && current.iter().all(|word| word.stored == 0);
+        let words = self.take_changes(may_withhold, &current);
         let have = (is_due || !words.is_empty()).then_some(SourceMessage::Have { blob_id, words });
         stored.into_iter().chain(have).collect()
     }
 
-    /// Returns the words of `current` that differ from those last returned, with their indexes.
-    fn take_changes(&mut self, may_withhold: bool, current: Bitmap) -> Vec<(u32, u64)> {
+    /// Returns the available blocks of `current` where they differ from those last returned.
+    fn take_changes(&mut self, may_withhold: bool, current: &[BitmapWord]) -> Vec<(u32, u64)> {
         let pairs = self.advertised.iter().zip(current);
-        let changed_count: u32 = pairs.map(|(old, new)| (new ^ old).count_ones()).sum();
+        let changed_count: u32 =
+            pairs.map(|(old, new)| (new.available ^ old.available).count_ones()).sum();
         let is_unchanged =
             std::mem::replace(&mut self.withheld_count, changed_count) == changed_count;
         self.unchanged_interval_count =
             if is_unchanged && changed_count > 0 { self.unchanged_interval_count + 1 } else { 0 };
-        let advertised_count: u32 = self.advertised.iter().map(|word| word.count_ones()).sum();
+        let advertised_count: u32 =
+            self.advertised.iter().map(|it| it.available.count_ones()).sum();
         let is_due = changed_count >= MIN_CHANGED_BLOCKS.min(advertised_count / MIN_GROWTH_DIVISOR)
             || self.unchanged_interval_count >= MAX_UNCHANGED_INTERVALS;
         if may_withhold && !is_due {
             return Vec::new();
         }
         self.withheld_count = 0;
-        replace_words(&mut self.advertised, current, self.first_word_index)
+        self.replace_words(current, |word| &mut word.available)
     }
-}
 
-/// Sets `bitmap` to `current`, and returns the changed words, numbered from `first_word_index`.
-fn replace_words(bitmap: &mut Bitmap, current: Bitmap, first_word_index: u32) -> Vec<(u32, u64)> {
-    let pairs = std::mem::replace(bitmap, current).into_iter().zip(current);
-    (first_word_index..)
-        .zip(pairs)
-        .filter_map(|(index, (old, new))| (old != new).then_some((index, new)))
-        .collect()
+    /// Copies one field of `current` to the advertised words, and returns those that it changes.
+    fn replace_words(
+        &mut self,
+        current: &[BitmapWord],
+        get_field: fn(&mut BitmapWord) -> &mut u64,
+    ) -> Vec<(u32, u64)> {
+        let replace_word = |(old, mut new): (&mut BitmapWord, BitmapWord)| {
+            let bits = *get_field(&mut new);
+            (std::mem::replace(get_field(old), bits) != bits).then_some((new.index, bits))
+        };
+        self.advertised.iter_mut().zip(current.iter().copied()).filter_map(replace_word).collect()
+    }
 }
 
 #[cfg(test)]
@@ -112,9 +122,15 @@ mod tests {
     /// Returns those of `block_counts`, one for each interval, at which a `Have` is sent.
     fn list_advertised_counts(is_queue_empty: bool, block_counts: &[u32]) -> Vec<u32> {
         let mut subscription = Subscription::default();
+        subscription.select_words(0, &[]);
         let is_advertised = |&count: &u32| {
-            let bitmap = std::array::from_fn(|index| get_range_word(&(0..count), index as u32));
-            !subscription.take_changes(is_queue_empty, bitmap).is_empty()
+            let get_word = |index| BitmapWord {
+                index,
+                available: get_range_word(&(0..count), index),
+                stored: 0,
+            };
+            let bitmap = Vec::from_iter((0..ADVERTISED_WORD_COUNT).map(get_word));
+            !subscription.take_changes(is_queue_empty, &bitmap).is_empty()
         };
         block_counts.iter().copied().filter(is_advertised).collect()
     }
@@ -124,6 +140,13 @@ mod tests {
         let counts = list_advertised_counts(true, &Vec::from_iter(1..300));
         assert_eq!(counts[..10], [1, 2, 3, 4, 5, 6, 7, 8, 10, 12]);
         assert!(counts.ends_with(&[183, 215, 247, 279]), "{counts:?}");
+    }
+
+    #[test]
+    fn subscription_has_a_bounded_number_of_valid_words() {
+        let further_indexes = Vec::from_iter((100..1000).rev());
+        assert_eq!(list_subscribed_words(0, &further_indexes).len(), 20 + MAX_FURTHER_WORDS);
+        assert_eq!(list_subscribed_words(u32::MAX, &[7, u32::MAX, 7]), [7, u32::MAX / 64]);
     }
 
     #[test]

@@ -21,6 +21,8 @@ pub const MAX_OPEN_BLOBS: usize = 4096;
 pub const MAX_ZONE_BYTES: usize = 255;
 /// A sharing reader advertises this many 64-block words, from the word of the reader's position.
 pub const ADVERTISED_WORD_COUNT: u32 = 20;
+/// The most further words of a subscription.
+pub const MAX_FURTHER_WORDS: usize = 192;
 
 /// A reader that serves its verified blocks.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,6 +61,10 @@ pub enum ReaderMessage {
         blob_id: BlobId,
         /// The first block that the sender still needs.
         position: u32,
+        /// Words of 64 blocks to advertise besides those from `position`, as in the other segments of
+        /// a striped blob. Only the first [`MAX_FURTHER_WORDS`] count. Release 0.2.0 ignores them.
+        #[serde(default)]
+        further_word_indexes: Vec<u32>,
     },
     /// Requests blocks.
     Get {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::select_all;
-use heronfs_exchange::{Bitmaps, Block, BlockId};
+use heronfs_exchange::{BitmapWord, Block, BlockId};
 use heronfs_memory::{is_resident, read_resident_bytes};
 use heronfs_proto::read::HolderStatus;
 use heronfs_proto::{BlobId, BootTime, ChunkId};
@@ -82,18 +82,12 @@ impl SharedFiles {
         block
     }
 
-    pub fn add_to_bitmaps(
-        &mut self,
-        now: BootTime,
-        blob_id: BlobId,
-        first_word_index: u32,
-        Bitmaps { available, stored }: &mut Bitmaps,
-    ) {
+    pub fn add_to_bitmap(&mut self, now: BootTime, blob_id: BlobId, words: &mut [BitmapWord]) {
         self.expire_checks(now);
         let (chunk_size, has_disk) = (self.cache.get_chunk_size(), !self.cache.is_disk_stalled());
         let chunk_bits = chunk_size.block_count().min(u64::BITS);
-        let words = available.iter_mut().zip(stored.iter_mut());
-        for ((available, stored), word_index) in words.zip(first_word_index..) {
+        for &mut BitmapWord { index: word_index, ref mut available, ref mut stored } in &mut *words
+        {
             let word = self.cache.store.lock_inventory().get_word(blob_id, word_index, chunk_size);
             for bit in (0..u64::BITS).step_by(chunk_bits as usize) {
                 let chunk_word = word & (u64::MAX >> (u64::BITS - chunk_bits) << bit);
@@ -111,8 +105,8 @@ impl SharedFiles {
                 }
             }
         }
-        self.is_status_due |=
-            stored.iter().any(|&word| word != 0) && now - self.status_sent_at >= STATUS_INTERVAL;
+        self.is_status_due |= words.iter().any(|word| word.stored != 0)
+            && now - self.status_sent_at >= STATUS_INTERVAL;
     }
 
     /// Returns the disk's queue, while the reader may want to use it.

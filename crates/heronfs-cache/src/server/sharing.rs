@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use heronfs_exchange::{Backend, Bitmaps, Block, BlockId, BlockProvider, serve_connection};
+use heronfs_exchange::{Backend, BitmapWord, Block, BlockId, BlockProvider, serve_connection};
 use heronfs_net::Connection;
 use heronfs_proto::read::{LoadRequest, MissingCause, SharingReader, SourceMessage};
 use heronfs_proto::{BlobId, BootTime};
@@ -92,10 +92,9 @@ impl BlockProvider for CacheProvider<'_> {
         self.files.close_blob(blob_id);
     }
 
-    fn read_bitmaps(&mut self, now: BootTime, blob_id: BlobId, first_word_index: u32) -> Bitmaps {
-        let mut bitmaps = self.memory.read_bitmaps(now, blob_id, first_word_index);
-        self.files.add_to_bitmaps(now, blob_id, first_word_index, &mut bitmaps);
-        bitmaps
+    fn read_bitmap(&mut self, now: BootTime, blob_id: BlobId, words: &mut [BitmapWord]) {
+        self.memory.read_bitmap(now, blob_id, words);
+        self.files.add_to_bitmap(now, blob_id, words);
     }
 
     fn poll_message(&mut self) -> Option<SourceMessage> {

@@ -129,8 +129,9 @@ impl Scheduler {
             let fetch = &self.streams[&ranking.stream_id].fetches[fetch_index];
             let (blob_id, blob, source) =
                 (fetch.blob_id, &self.blobs[&fetch.blob_id], &self.sources[&source_id]);
-            let free_count = (source.count_free_slots(now))
-                .min(limits.source_count.saturating_sub(source.requests.len()));
+            let max_count = if source.is_holder() { limits.holder_count } else { usize::MAX };
+            let free_count =
+                source.count_free_slots(now).min(max_count.saturating_sub(source.requests.len()));
             let available = &blob.links[&source_id].available;
             let words = iter_unrequested_words(blob, fetch, available).map(|(index, word)| {
                 match source.is_other_zone {
@@ -154,8 +155,7 @@ impl Scheduler {
             }
             let mut first = earliest;
             if source.has_fixed_bandwidth() && !blob.reader_ids.is_empty() {
-                let mut unshared = self.list_unshared_blocks(blob, fetch);
-                unshared.retain(|&index| available.contains(index));
+                let unshared = self.list_unshared_blocks(blob, fetch, available);
                 first = unshared.choose(&mut self.rng).copied().unwrap_or(earliest);
             }
             let is_eligible = |&index: &u32| {
@@ -164,10 +164,10 @@ impl Scheduler {
                     && !blob.requested.contains(index)
             };
             // Runs that straddle a multiple of their length would leave gaps for shorter ones.
-            let run_length = limits.run_length as u32;
+            let run_length = 1 << limits.run_length.min(free_count).ilog2();
             let aligned = first - first % run_length;
             let first = (aligned..=first).rev().take_while(is_eligible).last().unwrap_or(first);
-            let run = (first..aligned + run_length).take(free_count);
+            let run = first..aligned + run_length;
             let length = run.take_while(is_eligible).count() as u32;
             self.request_blocks(now, source_id, blob_id, first..first + length);
             self.last_served_stream_id = ranking.stream_id;
@@ -242,12 +242,12 @@ impl Scheduler {
         })
     }
 
-    /// Returns those of the first unrequested blocks of `fetch` that no reader in this zone has.
-    fn list_unshared_blocks(&self, blob: &Blob, fetch: &Fetch) -> Vec<u32> {
-        let unrequested = Vec::from_iter(iter_unrequested_words(blob, fetch, &fetch.needed));
+    /// Returns those of the first unrequested blocks of `fetch` in `available` that no reader in this zone has.
+    fn list_unshared_blocks(&self, blob: &Blob, fetch: &Fetch, available: &BlockSet) -> Vec<u32> {
+        let unrequested = iter_unrequested_words(blob, fetch, available);
         let readers =
             Vec::from_iter(blob.iter_reader_links().map(|(id, it)| (&self.sources[&id], it)));
-        let (last_word_index, _) = unrequested[unrequested.len() - 1];
+        let last_word_index = fetch.needed.iter_words().last().map_or(0, |(index, _)| index);
         // A reader that has the end of the read-ahead is far ahead, and competes for nothing.
         let competing_reader_count = readers
             .iter()
@@ -264,7 +264,7 @@ impl Scheduler {
             }
             shared_word.1 >> (index % u64::BITS) & 1 == 0
         };
-        iter_indexes(unrequested.iter().copied()).take(spread).filter(is_unshared).collect()
+        iter_indexes(unrequested).take(spread).filter(is_unshared).collect()
     }
 
     pub(super) fn request_blocks(

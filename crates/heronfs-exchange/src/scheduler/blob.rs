@@ -115,8 +115,8 @@ pub(super) struct Blob {
     pub reader_ids: BTreeSet<SourceId>,
     /// The blocks with a request that is not superseded.
     pub requested: BlockSet,
-    /// The position that sharing readers were last given, once the blob's swarm is joined.
-    pub subscribed_position: Option<u32>,
+    /// The sorted indexes of the words that sharing readers advertise; empty until the blob's swarm is joined.
+    pub subscribed_words: Vec<u32>,
     /// When a holder first referred other readers, or said that there are none.
     pub referred_at: Option<BootTime>,
     /// The streams that have read the blob. A closed one can remain until unused state expires.
@@ -140,7 +140,7 @@ impl Blob {
             links: BTreeMap::new(),
             reader_ids: BTreeSet::new(),
             requested: BlockSet::default(),
-            subscribed_position: None,
+            subscribed_words: Vec::new(),
             referred_at: None,
             stream_ids: BTreeSet::new(),
             loads: Vec::new(),

@@ -10,7 +10,6 @@ use heronfs_proto::{BlobId, BootTime};
 use super::Scheduler;
 use super::blob::Blob;
 use super::source::SourceId;
-use crate::subscription::get_subscribed_words;
 
 /// A disk with this multiple of the link's rate needs no help from the network or another zone.
 pub const MIN_DISK_SPEEDUP: f64 = 2.0;
@@ -28,8 +27,8 @@ impl Scheduler {
     ) {
         let Some(blob) = self.blobs.get_mut(&blob_id) else { return };
         let link = blob.links.get_mut(&source_id).filter(|link| link.is_cache);
-        let (Some(link), Some(position)) = (link, blob.subscribed_position) else { return };
-        link.stored.set_words_within(words, get_subscribed_words(position));
+        let Some(link) = link else { return };
+        link.stored.set_words_within(words, &blob.subscribed_words);
 
         // Before a cache's first answer, the first chunks were assigned without it.
         let (is_first_answer, blob) = (!link.has_bitmap, &self.blobs[&blob_id]);

@@ -187,8 +187,17 @@ impl Fetch {
         self.ready.range(indexes).map(|(&index, delivered)| (index, &delivered.block))
     }
 
-    pub fn iter_ready_words(&self) -> impl Iterator<Item = (u32, u64)> {
-        self.ready_indexes.iter_words()
+    pub fn get_ready_indexes(&self) -> &BlockSet {
+        &self.ready_indexes
+    }
+
+    /// Returns the indexes of the words of the blocks that have not arrived, up to `piece_count`
+    /// pieces beyond the admitted ones.
+    pub fn iter_missing_words(&self, piece_count: usize) -> impl Iterator<Item = u32> {
+        let pieces = self.pieces.range(self.find_piece_index(self.limit)..).take(piece_count);
+        let later =
+            pieces.flat_map(|it| it.blocks.start / u64::BITS..it.blocks.end.div_ceil(u64::BITS));
+        self.needed.iter_words().map(|(index, _)| index).chain(later)
     }
 
     /// Forgets the admitted blocks.

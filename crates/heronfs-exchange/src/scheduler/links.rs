@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use heronfs_proto::control::{Holder, Target};
-use heronfs_proto::read::{HEARTBEAT_INTERVAL, ReaderMessage, SharingReader};
+use heronfs_proto::read::{HEARTBEAT_INTERVAL, ReaderMessage};
 use heronfs_proto::{BlobId, BootTime, CHUNKS_PER_SEGMENT, SegmentId};
 use rand::seq::SliceRandom;
 
@@ -15,7 +15,6 @@ use super::source::{Source, SourceId};
 use super::stream::StreamId;
 use super::{Output, Scheduler};
 use crate::block::BlockId;
-use crate::subscription::get_subscribed_words;
 
 /// A short read dials one holder, because a handshake costs more than its blocks. It dials one more
 /// after this long, and after each further such interval while no holder's host has answered.
@@ -30,16 +29,6 @@ const BUSY_HOLDER_DELAY: Duration = Duration::from_secs(2);
 const LOOKUP_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_LOOKUP_RETRY_DOUBLINGS: u32 = 4;
 const RECONNECT_DELAY: Duration = Duration::from_millis(500);
-/// A reader dials this many referred readers, and links incoming ones up to [`MAX_LINKED_READERS`].
-const MAX_REFERRED_READERS: usize = 8;
-const MAX_LINKED_READERS: usize = 18;
-/// The limit for an incoming reader of the same zone. Most readers of a crowd dial its first
-/// arrivals, which would otherwise link only each other, although their uplinks are the busiest.
-const MAX_LINKED_ZONE_READERS: usize = 36;
-/// At each limit, a reader that has delivered nothing for this long is replaced.
-const UNUSED_READER_TIMEOUT: Duration = Duration::from_secs(3);
-/// Sharing readers learn the new position after this many blocks.
-const RESUBSCRIBE_BLOCKS: u32 = 192;
 /// Holders and connections are remembered for this long after their last use.
 const UNUSED_STATE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Beyond this many blobs or sources, unused ones are forgotten at the next tick.
@@ -84,46 +73,6 @@ impl Scheduler {
             self.maintain_links(now, stream_id, |fetch| fetch.segment_id == segment_id);
         }
         self.schedule_all_loads(now);
-    }
-
-    /// Adds the readers that a holder referred, or one that dialed this reader if `is_inbound`.
-    pub fn handle_readers(
-        &mut self,
-        now: BootTime,
-        blob_id: BlobId,
-        readers: Vec<SharingReader>,
-        is_inbound: bool,
-    ) {
-        for SharingReader { address, zone, is_cache } in readers {
-            let Some(blob) = self.blobs.get(&blob_id) else { return };
-            let target = Target::from(address);
-            let is_linked =
-                self.source_ids.get(&target).is_some_and(|id| blob.links.contains_key(id));
-            if is_linked || blob.subscribed_position.is_none() {
-                continue;
-            }
-            let limit = match (is_inbound, self.is_other_zone(&zone)) {
-                (false, _) => MAX_REFERRED_READERS,
-                (true, true) => MAX_LINKED_READERS,
-                (true, false) => MAX_LINKED_ZONE_READERS,
-            };
-            if blob.reader_ids.len() >= limit {
-                let unused = blob
-                    .iter_reader_links()
-                    .filter(|(_, link)| now - link.useful_at > UNUSED_READER_TIMEOUT);
-                let Some((unused_id, _)) = unused.min_by_key(|(_, link)| link.useful_at) else {
-                    return;
-                };
-                self.remove_link(blob_id, unused_id);
-            }
-            if let Some(source_id) = self.find_or_dial_source(now, target, &zone) {
-                let blob = self.blobs.get_mut(&blob_id).expect("the blob was found above");
-                blob.links.insert(source_id, Link { is_cache, ..Link::new(now) });
-                blob.reader_ids.insert(source_id);
-                self.cache.set_reduced(false);
-                self.join_swarm(now, blob_id);
-            }
-        }
     }
 
     /// Records that the source's host has accepted the TCP connection.
@@ -216,7 +165,7 @@ impl Scheduler {
             blob_ids.extend(is_long.then_some(blob_id));
         }
         for blob_id in blob_ids {
-            self.update_position(blob_id);
+            self.update_subscription(blob_id);
             self.join_swarm(now, blob_id);
         }
     }
@@ -322,11 +271,11 @@ impl Scheduler {
         }
     }
 
-    fn is_other_zone(&self, zone: &str) -> bool {
+    pub(super) fn is_other_zone(&self, zone: &str) -> bool {
         !self.zone.is_empty() && zone != self.zone
     }
 
-    fn find_or_dial_source(
+    pub(super) fn find_or_dial_source(
         &mut self,
         now: BootTime,
         target: Target,
@@ -345,64 +294,7 @@ impl Scheduler {
         Some(source_id)
     }
 
-    /// Moves the range of blocks that sharing readers advertise, once the first needed one has moved enough.
-    fn update_position(&mut self, blob_id: BlobId) {
-        // Several streams may read one blob; the subscription follows the earliest.
-        let fetches = self
-            .streams
-            .values()
-            .filter(|stream| stream.is_long)
-            .flat_map(|stream| &stream.fetches);
-        let position = (fetches.filter(|fetch| fetch.blob_id == blob_id))
-            .filter_map(Fetch::find_first_needed_index)
-            .min();
-        let Some(position) = position else { return };
-        let blob = self.blobs.get_mut(&blob_id).expect("a fetch keeps its blob");
-        if blob
-            .subscribed_position
-            .is_some_and(|old| (old..old + RESUBSCRIBE_BLOCKS).contains(&position))
-        {
-            return;
-        }
-        blob.subscribed_position = Some(position);
-        let mut reader_ids = Vec::new();
-        for (source_id, link) in &mut blob.links {
-            if link.is_joined && !self.sources[source_id].is_holder() {
-                link.available.retain_words(get_subscribed_words(position));
-                link.stored.retain_words(get_subscribed_words(position));
-                reader_ids.push(*source_id);
-            }
-        }
-        for source_id in reader_ids {
-            self.send_message(source_id, blob_id, ReaderMessage::Subscribe { blob_id, position });
-        }
-    }
-
-    /// Introduces this reader on each link that is new. The driver holds the messages until the
-    /// connection is established.
-    fn join_swarm(&mut self, now: BootTime, blob_id: BlobId) {
-        let blob = self.blobs.get_mut(&blob_id).expect("the caller found the blob");
-        let Some(position) = blob.subscribed_position else { return };
-        let new_ids: Vec<_> = (blob.links.iter_mut())
-            .filter_map(|(&id, link)| (!std::mem::replace(&mut link.is_joined, true)).then_some(id))
-            .collect();
-        for source_id in new_ids {
-            let reader = self.local_reader.clone();
-            self.send_message(source_id, blob_id, ReaderMessage::Join { blob_id, reader });
-            let source = self.sources.get_mut(&source_id).expect("a link has a source");
-            if source.is_holder() {
-                source.asked_at.get_or_insert(now);
-            } else {
-                self.send_message(
-                    source_id,
-                    blob_id,
-                    ReaderMessage::Subscribe { blob_id, position },
-                );
-            }
-        }
-    }
-
-    fn remove_link(&mut self, blob_id: BlobId, source_id: SourceId) {
+    pub(super) fn remove_link(&mut self, blob_id: BlobId, source_id: SourceId) {
         if self.blobs.get_mut(&blob_id).is_some_and(|blob| blob.remove_link(source_id)) {
             self.outputs.push_back(Output::Send(source_id, ReaderMessage::Close(blob_id)));
             self.end_loads(blob_id, |_, load| load.source_id == source_id);

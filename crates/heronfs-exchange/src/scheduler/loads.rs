@@ -215,7 +215,7 @@ impl Scheduler {
         }
         let is_informed = self.sources[&source_id].status.is_some()
             || blob.loads.is_empty()
-            || blob.subscribed_position.is_none();
+            || blob.subscribed_words.is_empty();
         blob.links[&source_id].buffered.contains(blocks.start)
             || self.is_striped(blob)
             || (is_informed && pending_count < MAX_PENDING_BLOCKS)

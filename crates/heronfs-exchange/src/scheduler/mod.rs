@@ -17,6 +17,7 @@ mod replies;
 mod source;
 mod stream;
 mod striping;
+mod swarm;
 #[cfg(test)]
 mod tests;
 mod window;

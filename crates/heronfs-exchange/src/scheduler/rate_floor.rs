@@ -12,8 +12,9 @@ use heronfs_proto::{BLOCK_BYTES, BootTime};
 /// The rate is an average over this many blocks, or this much of the link's time if that is more.
 const RATE_SAMPLE_COUNT: f64 = 128.0;
 const RATE_SAMPLE_SECONDS: f64 = 0.07;
-/// An average over fewer blocks than this is no peak.
+/// An average over fewer blocks or less time than this is no peak, because it can be one burst.
 const MIN_PEAK_SAMPLE_COUNT: f64 = 48.0;
+const MIN_PEAK_SECONDS: f64 = 0.04;
 /// After a stall, up to a window of blocks arrives at once and would count as a peak. The average
 /// therefore includes this many more blocks for each block of the floor.
 const SAMPLES_PER_FLOOR_BLOCK: f64 = 5.0;
@@ -77,14 +78,18 @@ impl RateFloor {
     pub fn record_block(&mut self, now: BootTime, is_window_full: bool) {
         let Some(previous_block_at) = self.previous_block_at.replace(now) else { return };
         let seconds = (now - previous_block_at).as_secs_f64();
-        let rate = self.get_target_rate();
+        let rate = self.block_seconds.recip().min(1e6);
         let max_sample_count = RATE_SAMPLE_COUNT.max(rate * RATE_SAMPLE_SECONDS)
             + self.block_count * SAMPLES_PER_FLOOR_BLOCK;
         let max_floor_count = MAX_FLOOR_BLOCKS.max(rate * FAST_FLOOR_SECONDS);
         let decay_count = PEAK_DECAY_BLOCKS.max(rate * PEAK_DECAY_SECONDS);
         self.sample_count = (self.sample_count + 1.0).min(max_sample_count);
         self.block_seconds += (seconds - self.block_seconds) / self.sample_count;
-        if self.sample_count < MIN_PEAK_SAMPLE_COUNT || self.block_seconds == 0.0 {
+        if self.sample_count < MIN_PEAK_SAMPLE_COUNT
+            || (self.peak_block_seconds.is_none()
+                && self.sample_count * self.block_seconds < MIN_PEAK_SECONDS)
+            || self.block_seconds == 0.0
+        {
             return;
         }
 

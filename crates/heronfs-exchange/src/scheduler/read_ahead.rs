@@ -9,7 +9,8 @@ use super::Scheduler;
 use super::fetch::Fetch;
 use super::stream::StreamId;
 use crate::block::{Block, BlockId};
-use crate::subscription::Bitmap;
+use crate::block_set::BlockSet;
+use crate::subscription::BitmapWord;
 
 impl Scheduler {
     /// Admits the blocks in the window of a stream. Returns whether there were any.
@@ -68,18 +69,15 @@ impl Scheduler {
         })
     }
 
-    /// Returns the blocks that [`Self::get_block`] has, from the word at `first_word_index`.
-    pub(crate) fn read_bitmap(&self, blob_id: BlobId, first_word_index: u32) -> Bitmap {
-        let mut bitmap = self.cache.read_bitmap(blob_id, first_word_index);
-        for fetch in self.iter_blob_fetches(blob_id) {
-            for (word_index, word) in fetch.iter_ready_words() {
-                if let Some(target) =
-                    bitmap.get_mut(word_index.wrapping_sub(first_word_index) as usize)
-                {
-                    *target |= word;
-                }
+    /// Adds the blocks that [`Self::get_block`] has to `words`, which are sorted.
+    pub(crate) fn add_available_blocks(&self, blob_id: BlobId, words: &mut [BitmapWord]) {
+        let sets = self.iter_blob_fetches(blob_id).map(Fetch::get_ready_indexes);
+        for (index, bits) in
+            sets.chain(self.cache.get_indexes(blob_id)).flat_map(BlockSet::iter_words)
+        {
+            if let Ok(offset) = words.binary_search_by_key(&index, |word| word.index) {
+                words[offset].available |= bits;
             }
         }
-        bitmap
     }
 }

@@ -13,7 +13,6 @@ use super::blob::Link;
 use super::source::{PendingRequest, SourceId};
 use super::{Output, Scheduler};
 use crate::block::{Block, BlockId, DeliveredBlock, Origin, to_wrapping_micros};
-use crate::subscription::get_subscribed_words;
 
 /// A holder that refused a request is not asked again for a random multiple of the window's target
 /// delay in this range: 300 ms on average at 200 Mbit/s.
@@ -147,11 +146,11 @@ impl Scheduler {
         words: &[(u32, u64)],
     ) {
         let Some(blob) = self.blobs.get_mut(&blob_id) else { return };
-        if let (Some(link), Some(position)) =
-            (blob.links.get_mut(&source_id), blob.subscribed_position)
+        if let Some(link) = blob.links.get_mut(&source_id)
+            && !blob.subscribed_words.is_empty()
         {
             link.has_bitmap = true;
-            link.available.set_words_within(words, get_subscribed_words(position));
+            link.available.set_words_within(words, &blob.subscribed_words);
             if !link.stored.is_empty() {
                 self.complete_cache_loads(now, source_id, blob_id);
                 self.schedule_blob_loads(now, blob_id);

@@ -57,8 +57,8 @@ const INITIAL_LATENCY: Duration = Duration::from_millis(10);
 #[derive(Clone, Copy, Debug)]
 pub(super) struct RequestLimits {
     pub window_count: usize,
-    /// The most at one source. A longer queue would only make them overdue.
-    pub source_count: usize,
+    /// The most at one holder. A longer queue would only make them overdue.
+    pub holder_count: usize,
     /// The length of one request: a power of two, so that runs stay aligned.
     pub run_length: usize,
 }
@@ -137,11 +137,11 @@ impl Window {
         let run_count = MIN_RUNS_PER_WINDOW.max((holder_count * MIN_RUNS_PER_HOLDER) as usize);
         let run_length =
             (window_count / run_count).min((self.blocks_per_second * MAX_RUN_SECONDS) as usize);
-        let source_count = (window_count as f64 / holder_count * MAX_SOURCE_SHARES)
+        let max_count = (window_count as f64 / holder_count * MAX_SOURCE_SHARES)
             .max(MIN_SOURCE_BLOCKS) as usize;
         RequestLimits {
             window_count,
-            source_count,
+            holder_count: max_count,
             run_length: 1 << run_length.clamp(1, MAX_RUN_BLOCKS).ilog2(),
         }
     }

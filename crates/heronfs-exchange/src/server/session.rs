@@ -14,7 +14,7 @@ use heronfs_proto::read::{
 use heronfs_proto::{BlobId, BootTime};
 
 use crate::block::{Block, BlockId};
-use crate::subscription::{ADVERTISE_INTERVAL, Bitmaps, Subscription};
+use crate::subscription::{ADVERTISE_INTERVAL, BitmapWord, Subscription};
 use crate::tracker::Admission;
 
 /// One write carries the blocks of one request, up to this many. The others can still be cancelled.
@@ -58,10 +58,8 @@ pub trait BlockProvider {
     /// Applies [`ReaderMessage::Close`].
     fn close_blob(&mut self, _blob_id: BlobId) {}
 
-    /// Returns the blocks to advertise, from the word at `first_word_index`.
-    fn read_bitmaps(&mut self, _now: BootTime, _: BlobId, _first_word_index: u32) -> Bitmaps {
-        Bitmaps::default()
-    }
+    /// Adds the blocks to advertise to `words`, which are empty and sorted.
+    fn read_bitmap(&mut self, _now: BootTime, _: BlobId, _words: &mut [BitmapWord]) {}
 
     /// Returns the next message that the provider itself has for the reader.
     fn poll_message(&mut self) -> Option<SourceMessage> {
@@ -134,13 +132,13 @@ impl Session {
                 let readers = provider.join_blob(now, blob_id, reader);
                 self.replies.push(Reply::Message(SourceMessage::Readers { blob_id, readers }));
             }
-            ReaderMessage::Subscribe { blob_id, position } => {
+            ReaderMessage::Subscribe { blob_id, position, further_word_indexes } => {
                 let is_new = !self.subscriptions.contains_key(&blob_id);
                 let subscription = self.subscriptions.entry(blob_id).or_default();
-                subscription.move_window(position);
+                subscription.select_words(position, &further_word_indexes);
                 if is_new {
-                    let read_bitmaps = |first| provider.read_bitmaps(now, blob_id, first);
-                    let messages = subscription.take_messages(blob_id, false, read_bitmaps);
+                    let read_bitmap = |words: &mut _| provider.read_bitmap(now, blob_id, words);
+                    let messages = subscription.take_messages(blob_id, false, read_bitmap);
                     // The status of a cache's disk precedes the offer to use it.
                     let messages = std::iter::from_fn(|| provider.poll_message()).chain(messages);
                     self.replies.extend(messages.map(Reply::Message));
@@ -240,8 +238,8 @@ impl Session {
         let interval_count = (now - BootTime::ZERO).div_duration_f64(ADVERTISE_INTERVAL) + 0.25;
         self.advertise_at = BootTime::ZERO + ADVERTISE_INTERVAL.mul_f64(interval_count.ceil());
         for (&blob_id, subscription) in &mut self.subscriptions {
-            let read_bitmaps = |first| provider.read_bitmaps(now, blob_id, first);
-            let messages = subscription.take_messages(blob_id, self.queue.is_empty(), read_bitmaps);
+            let read_bitmap = |words: &mut _| provider.read_bitmap(now, blob_id, words);
+            let messages = subscription.take_messages(blob_id, self.queue.is_empty(), read_bitmap);
             self.replies.extend(messages.into_iter().map(Reply::Message));
         }
     }

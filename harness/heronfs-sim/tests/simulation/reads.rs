@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use heronfs_proto::{BlobId, ChunkBitmap, ChunkId, SegmentId, VolumeId};
-use heronfs_sim::data_plane::{Catalog, DataPlane, FinishedRead, Profile};
+use heronfs_sim::data_plane::{Catalog, DataPlane, FinishedRead, Profile, ReadRequest};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rayon::prelude::*;
@@ -67,6 +67,8 @@ struct Crowd {
     holder_count: usize,
     zone_count: usize,
     block_count: u32,
+    /// Consecutive chunks come from this many segments in turn.
+    stripe_width: u32,
     /// The reads start at random within this many times the duration of one.
     start_spread: f64,
     /// Other traffic keeps this queue on the uplink of every fourth reader.
@@ -79,6 +81,7 @@ impl Crowd {
         holder_count: 6,
         zone_count: 1,
         block_count: 1024,
+        stripe_width: 1,
         start_spread: 0.01,
         uplink_delay: Duration::ZERO,
     };
@@ -106,7 +109,10 @@ impl Crowd {
         for host in 0..self.reader_count {
             let delay = spread.mul_f64(plane.rng.random());
             plane.delay_uplink(host, self.uplink_delay * u32::from(host % 4 == 0));
-            plane.start_read(host, 0, delay);
+            plane.start_job(
+                ReadRequest { stripe_width: self.stripe_width, ..ReadRequest::new(host, 0) },
+                delay,
+            );
         }
         let slowdowns = (0..self.reader_count)
             .map(|_| placement.finish_next_read(&mut plane).slowdown)
@@ -219,6 +225,19 @@ fn flash_crowd_is_served_mostly_by_its_readers() {
 }
 
 #[test]
+fn flash_crowd_shares_every_segment_of_a_striped_file() {
+    let crowd = Crowd {
+        reader_count: 12,
+        holder_count: 2,
+        block_count: 5120,
+        stripe_width: 2,
+        ..Crowd::FLASH
+    };
+    let worst_slowdown = find_worst(crowd.run_reads(Profile::SHORT_QUEUES, 0).1);
+    assert!(worst_slowdown < 1.15, "holders alone give 4.8; the swarm gave {worst_slowdown}");
+}
+
+#[test]
 fn half_of_the_hosts_read_cold_disks_through_a_shutdown_and_each_chunk_about_once() {
     let shutdown = MassShutdown { reads_per_reader: 2, ..MassShutdown::DISKS };
     let (plane, slowdowns) = shutdown.run_reads(Profile::SHORT_QUEUES.with_disks(0.76), 0);
@@ -323,6 +342,7 @@ fn report_slowdowns() {
             ("small-40", Crowd::FLASH, 2),
             ("small-300", Crowd { reader_count: 300, ..Crowd::FLASH }, 1),
             ("staggered", Crowd::STAGGERED, 2),
+            ("striped", Crowd { stripe_width: 16, ..Crowd::STAGGERED }, 2),
             ("uploading", Crowd::UPLOADING, 2),
             ("lagging", Crowd { uplink_delay: Duration::from_millis(20), ..Crowd::UPLOADING }, 2),
             ("dense", Crowd { reader_count: 120, holder_count: 3, ..Crowd::STAGGERED }, 1),
@@ -347,7 +367,11 @@ fn report_slowdowns() {
                 let run = |seed| shutdown.run_reads(profile, seed);
                 report(format!("{links}/{disks}-{name}"), 3, &run);
             }
-            for (name, crowd) in [("flash", flash), ("spread", Crowd::STAGGERED)] {
+            for (name, crowd) in [
+                ("flash", flash),
+                ("striped", Crowd { block_count: 16_384, stripe_width: 16, ..flash }),
+                ("spread", Crowd::STAGGERED),
+            ] {
                 report(format!("{links}/{disks}-{name}"), 1, &|seed| {
                     crowd.run_reads(profile, seed)
                 });

@@ -10,7 +10,7 @@ use rand::RngExt;
 
 use super::*;
 use crate::block_set::BlockSet;
-use crate::subscription::{Bitmaps, Subscription};
+use crate::subscription::{BitmapWord, Subscription};
 
 thread_local! {
     /// The calls of `Scheduler::choose_holder`, whose time dominates an assignment.
@@ -156,8 +156,13 @@ impl Model {
             cache.blobs.clear();
         }
         match message {
-            ReaderMessage::Subscribe { blob_id, position } => {
-                cache.blobs.entry(blob_id).or_default().0.move_window(position);
+            ReaderMessage::Subscribe { blob_id, position, further_word_indexes } => {
+                cache
+                    .blobs
+                    .entry(blob_id)
+                    .or_default()
+                    .0
+                    .select_words(position, &further_word_indexes);
             }
             ReaderMessage::Load(LoadRequest { blob_id, blocks, .. }) => {
                 cache.blobs.entry(blob_id).or_default().1.set_range(blocks, true);
@@ -171,13 +176,13 @@ impl Model {
     fn advertise_cache(&mut self) {
         let Some(Cache { source_id: Some(source_id), blobs }) = &mut self.cache else { return };
         for (&blob_id, (subscription, resident)) in blobs {
-            let read_bitmaps = |first: u32| Bitmaps {
-                available: std::array::from_fn(|index| resident.get_word(first + index as u32)),
-                stored: std::array::from_fn(
-                    |index| if first + index as u32 >= 32 { u64::MAX } else { 0 },
-                ),
+            let read_bitmap = |words: &mut [BitmapWord]| {
+                for word in words {
+                    word.available = resident.get_word(word.index);
+                    word.stored = if word.index >= 32 { u64::MAX } else { 0 };
+                }
             };
-            for message in subscription.take_messages(blob_id, false, read_bitmaps) {
+            for message in subscription.take_messages(blob_id, false, read_bitmap) {
                 self.scheduler.handle_message(self.now, *source_id, message);
             }
         }
