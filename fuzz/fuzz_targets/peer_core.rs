@@ -11,7 +11,7 @@ use heronfs_fuzz::{decode_sequence, encode_sequence, write_seeds};
 use heronfs_peer::{CoreConfig, PeerCore, PeerInput, PeerOutput, RequestToken};
 use heronfs_proto::control::{Answer, Location, PeerMessage, Request, Response};
 use heronfs_proto::replica::*;
-use heronfs_proto::ring::{PeerInfo, RingBody, RingMessage};
+use heronfs_proto::ring::{DirectoryBody, DirectoryMessage, PeerInfo, RingBody, RingMessage};
 use heronfs_proto::{BootTime, ClusterParameters, Incarnation, SegmentId};
 use heronfs_replica::{ChunkReadResult, ReplicaConfig};
 use heronfs_ring::RingConfig;
@@ -36,6 +36,7 @@ enum Action {
     Restart(Vec<u8>),
     SilenceNeighbor(u8),
     Leave,
+    SetEnrolled(bool),
 }
 
 fn build_segment_id(sequence: u64) -> SegmentId {
@@ -75,7 +76,7 @@ impl Harness {
             replica: ReplicaConfig::new(ClusterParameters::default(), 1_800_000_000, 1),
             uptime: Default::default(),
             positions: Default::default(),
-has_index_database: false,
+            has_index_database: false,
             history: None,
             leave_timeout: Duration::from_secs(5),
         };
@@ -196,6 +197,7 @@ has_index_database: false,
             Action::Restart(metadata) => *self = Self::start(Some(metadata)),
             Action::SilenceNeighbor(index) => drop(self.streams.remove(&index)),
             Action::Leave => self.deliver_input(PeerInput::Leave),
+            Action::SetEnrolled(value) => self.deliver_input(PeerInput::SetEnrolled(value)),
         }
     }
 }
@@ -211,21 +213,32 @@ fn build_seed() -> Vec<u8> {
             .collect();
         actions.push(Action::Update(
             sender,
-            Update { stream_id: 0, sequence: 0, segments, coverage: Some(KeyRange::ALL), extra_coverage: Vec::new() },
+            Update {
+                stream_id: 0,
+                sequence: 0,
+                segments,
+                coverage: Some(KeyRange::ALL),
+                extra_coverage: Vec::new(),
+            },
         ));
     }
     let location = Location {
         responder: build_contact(1),
         nearest: vec![build_contact(2)],
         answer: Some(Answer::Peers(vec![build_contact(3)])),
-        zones: Vec::new(), extra_positions: Default::default(),
+        zones: Vec::new(),
+        extra_positions: Default::default(),
     };
     let witnesses = (1..=NEIGHBOR_COUNT).map(|index| (build_contact(index), 3)).collect();
     let plan = DropPlan { chunks: 3, witnesses, required_count: 6, is_move: false };
     actions.extend([
         Action::Message(
             1,
-            build_replica_message(ReplicaBody::Subscribe { stream_id: 1, range: KeyRange::ALL, extra_ranges: Vec::new() }),
+            build_replica_message(ReplicaBody::Subscribe {
+                stream_id: 1,
+                range: KeyRange::ALL,
+                extra_ranges: Vec::new(),
+            }),
         ),
         Action::Message(
             2,
@@ -248,12 +261,30 @@ fn build_seed() -> Vec<u8> {
     encode_sequence(actions)
 }
 
+/// Index peers and a storage peer send lists, before and after this peer is enrolled.
+fn build_directory_seed() -> Vec<u8> {
+    let build_list = |index: u8| {
+        let peer = PeerInfo::new(build_contact(index), Incarnation(1));
+        let sender = Arc::new(PeerInfo { storage_only: index == 20, ..peer });
+        let body = DirectoryBody::List((index + 1..index + 4).map(build_contact).collect());
+        Action::Message(index, PeerMessage::Directory(DirectoryMessage { sender, body }))
+    };
+    let build_actions = |is_enrolled| {
+        let lists = [10, 20, 30].map(build_list);
+        [Action::SetEnrolled(is_enrolled)]
+            .into_iter()
+            .chain(lists)
+            .chain([Action::AdvanceTenths(90)])
+    };
+    encode_sequence([false, true].into_iter().flat_map(build_actions))
+}
+
 fn build_request_seed() -> Vec<u8> {
     encode_sequence(list_requests().into_iter().map(|request| Action::Request(0, request)))
 }
 
 fuzz_target!(
-    init: write_seeds([build_seed(), build_request_seed()]),
+    init: write_seeds([build_seed(), build_request_seed(), build_directory_seed()]),
     |input: &[u8]| {
         let mut harness = Harness::start(None);
         decode_sequence(input).into_iter().for_each(|action| harness.run_action(action));

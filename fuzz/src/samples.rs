@@ -123,10 +123,12 @@ pub fn list_requests() -> Vec<Request> {
         Subject::Swarm(group),
         Subject::Voters(group),
         Subject::Peer(group),
+        Subject::IndexSwarm(group),
         Subject::Holders(segment_id),
         Subject::Placement(segment_id),
     ];
-    let others = [Request::ConfirmCopies(vec![segment_id]), Request::GetStatus];
+    let others =
+        [Request::ConfirmCopies(vec![segment_id]), Request::GetStatus, Request::ListIndexPeers];
     let index_requests = list_index_requests().into_iter().map(|request| Request::Index {
         group,
         request,

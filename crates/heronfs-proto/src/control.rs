@@ -159,7 +159,8 @@ pub enum Request {
 }
 
 impl Request {
-    /// Returns whether only an index peer may see this request, and give its reply.
+    /// Returns whether only an index peer may see this request, and give its reply. A storage peer
+    /// could not pass on an unsigned revocation.
     pub fn requires_index_peer(&self) -> bool {
         matches!(
             self,
@@ -169,7 +170,7 @@ impl Request {
                 | Self::DelegatedQuery { .. }
                 | Self::Group(_)
                 | Self::ListIndexPeers
-        )
+        ) || matches!(self, Self::AddRevocations(list) if list.signed_lists.is_empty())
     }
 
     /// Returns whether a storage peer may make this request. No reply to one has a name in it.

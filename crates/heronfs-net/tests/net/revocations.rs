@@ -3,8 +3,9 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use heronfs_net::{ControlEvent, ControlPool, Network, RevocationExchange, RevocationFollower};
+use heronfs_proto::codec::encode_message;
 use heronfs_proto::control::{Request, Response};
-use heronfs_proto::{Access, Contact, Revocations};
+use heronfs_proto::{Access, Contact, FeatureLevel, Revocations, Role};
 use tokio::task::JoinSet;
 
 use crate::capabilities::build_grant_removal;
@@ -22,6 +23,10 @@ struct ExchangingPeer {
 impl ExchangingPeer {
     fn start(cluster: &Cluster, data_directory: &Path) -> Self {
         let network = Network::new(&cluster.fleet.derive_peer(data_directory).unwrap()).unwrap();
+        Self::start_with(network, data_directory)
+    }
+
+    fn start_with(network: Network, data_directory: &Path) -> Self {
         let mut peer = TestPeer::start(network.clone());
         let exchange = RevocationExchange::open(peer.pool.clone(), data_directory);
         let (contact, neighbors) = (peer.contact, Arc::<Mutex<Vec<Contact>>>::default());
@@ -157,4 +162,89 @@ async fn follower_serves_only_after_it_has_the_list() {
     let mut is_revoked = false;
     follower.run_while_current(async { is_revoked = pool.network().is_revoked("analyst") }).await;
     assert!(is_revoked);
+}
+
+/// Starts index peers at both ends of a chain of 5 storage peers.
+fn start_chain(
+    (first, last): (Network, Network),
+    build_storage_peer: impl Fn(u32) -> Network,
+    directory: &Path,
+) -> Vec<ExchangingPeer> {
+    let networks = [first].into_iter().chain((1..6).map(build_storage_peer)).chain([last]);
+    let peers = Vec::from_iter(networks.enumerate().map(|(index, network)| {
+        let data_directory = directory.join(index.to_string());
+        std::fs::create_dir(&data_directory).unwrap();
+        ExchangingPeer::start_with(network, &data_directory)
+    }));
+    for pair in peers.windows(2) {
+        pair[0].add_neighbor(&pair[1]);
+        pair[1].add_neighbor(&pair[0]);
+    }
+    peers
+}
+
+#[tokio::test]
+async fn storage_peers_pass_on_the_concurrent_revocations_of_two_index_peers() {
+    let (cluster, directory) = (Cluster::new(), tempfile::tempdir().unwrap());
+    let ends = (cluster.create_peer(), cluster.create_peer());
+    let peers = start_chain(ends, |serial| cluster.create_storage_peer(serial), directory.path());
+    let grant_removals = vec![build_grant_removal("former", Access::None, 5)];
+    let expected = Revocations { grant_removals, ..Revocations::from_names(["analyst", "lost#9"]) };
+    peers[0].network.add_revocations(Revocations { names: Vec::new(), ..expected.clone() });
+    peers[6].network.add_revocations(Revocations::from_names(["analyst"]));
+    wait_until(|| peers.iter().all(|peer| peer.network.list_revocations() == expected)).await;
+
+    let late_peer = ExchangingPeer::start_with(cluster.create_storage_peer(7), directory.path());
+    late_peer.add_neighbor(&peers[3]);
+    wait_until(|| late_peer.network.list_revocations() == expected).await;
+    let (pool, _) = ControlPool::new(Network::new(&cluster.admin).unwrap());
+    let request = Request::AddRevocations(Revocations::from_names(["unsigned"]));
+    let error = pool.call(peers[3].contact, request).await.unwrap_err();
+    assert!(error.to_string().contains("storage peer"), "{error}");
+}
+
+#[tokio::test]
+async fn list_of_a_revoked_index_peer_is_replaced_by_that_of_a_valid_one() {
+    let (cluster, directory) = (Cluster::new(), tempfile::tempdir().unwrap());
+    let new_fleet = cluster.admin.issue(Role::Peer, "fleet-2").unwrap();
+    let ends = (cluster.create_peer(), Network::new(&new_fleet).unwrap());
+    let build_storage_peer =
+        |serial| Network::new(&new_fleet.derive_ephemeral_machine(serial).unwrap()).unwrap();
+    let peers = start_chain(ends, build_storage_peer, directory.path());
+    peers[0].network.add_revocations(Revocations::from_names(["analyst"]));
+    wait_until(|| peers.iter().all(|peer| peer.network.is_revoked("analyst"))).await;
+    peers[6].network.add_revocations(Revocations::from_names(["peer"]));
+    wait_until(|| peers[1].network.is_revoked("peer")).await;
+
+    let late_peer = ExchangingPeer::start_with(build_storage_peer(7), directory.path());
+    late_peer.add_neighbor(&peers[1]);
+    wait_until(|| late_peer.network.is_revoked("analyst")).await;
+}
+
+#[test]
+fn only_the_signature_of_an_index_peer_revokes_or_raises_the_feature_level() {
+    let cluster = Cluster::new();
+    let level = FeatureLevel(FeatureLevel::MAX.0 + 1);
+    let statement = (level, encode_message(&Revocations::from_names(["analyst"])));
+    for (signer, is_expected) in [
+        (cluster.create_peer(), true),
+        (cluster.create_storage_peer(2), false),
+        (cluster.create_user("user"), false),
+        (Cluster::new().create_peer(), false),
+    ] {
+        let peer = cluster.create_storage_peer(1);
+        peer.add_signed_revocations(&[signer.sign("revocations", &statement)]);
+        let effects = [peer.is_revoked("analyst"), peer.get_feature_level() == level];
+        assert_eq!(effects, [is_expected; 2], "{:?}", signer.identity());
+    }
+}
+
+#[tokio::test]
+async fn follower_takes_no_list_from_a_storage_peer() {
+    let (cluster, directory) = (Cluster::new(), tempfile::tempdir().unwrap());
+    let peer = ExchangingPeer::start_with(cluster.create_storage_peer(1), directory.path());
+    let (pool, _) = ControlPool::new(cluster.create_user("reader"));
+    pool.call(peer.contact, Request::GetFeatureLevels).await.unwrap();
+    let session = RevocationFollower::start(pool).run_while_current(async { panic!("served") });
+    assert!(tokio::time::timeout(Duration::from_secs(1), session).await.is_err());
 }

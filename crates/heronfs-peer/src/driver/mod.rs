@@ -116,7 +116,10 @@ pub enum PeerError {
     )]
     ReleaseTooOld(FeatureLevel),
     /// The cluster has revoked the peer's fleet credential, which has this name.
-    #[error("the fleet credential {0:?} is revoked; install the current one on this host")]
+    #[error(
+        "the fleet credential {0:?} is revoked; install the current one on an index peer, and \
+         otherwise run `heronfs enroll` and remove it"
+    )]
     Revoked(String),
     /// No certificate was issued, or the machine is revoked.
     #[error(transparent)]

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use heronfs_client::RingCrawl;
 use heronfs_proto::admin::PeerStatus;
-use heronfs_proto::consensus::MIN_VOTER_COUNT;
+use heronfs_proto::consensus::{MIN_VOTER_COUNT, TARGET_VOTER_COUNT};
 use serde::Serialize;
 
 use crate::context::Context;
@@ -149,6 +149,11 @@ impl<'a> Totals<'a> {
                 "{index_peer_count} index peers answered, but an index needs {MIN_VOTER_COUNT}; an \
                  index peer has peer.pem and no DATA_DIR/machine.pem"
             ));
+        } else if index_peer_count < TARGET_VOTER_COUNT.min(self.peer_count / 2) {
+            warnings.push(format!(
+                "only {index_peer_count} index peers answered; with {TARGET_VOTER_COUNT}, an index \
+                 keeps working while 4 are off"
+            ));
         }
         warnings
     }
@@ -243,5 +248,14 @@ mod tests {
         };
         assert!(list_warnings(48).is_empty());
         assert!(list_warnings(49)[0].starts_with("49 machines have peer.pem"));
+    }
+
+    #[test]
+    fn few_index_peers_among_many_storage_peers_cause_a_warning() {
+        let count_warnings = |(index_peer_count, peer_count)| {
+            let peers_by_role = BTreeMap::from([("index", index_peer_count)]);
+            Totals { peer_count, peers_by_role, ..Totals::default() }.list_cluster_warnings().len()
+        };
+        assert_eq!([(9, 4000), (8, 4000), (5, 8), (2, 4)].map(count_warnings), [0, 1, 0, 1]);
     }
 }

@@ -275,11 +275,12 @@ fn storage_peer_revokes_nobody_and_raises_no_feature_level() {
     let statement = (next_level, encode_message(&unsigned));
     let signed_lists = vec![Network::new(&stolen.0).unwrap().sign("revocations", &statement)];
     let forged = Revocations { signed_lists: signed_lists.clone(), ..unsigned.clone() };
-    let impostor = Impostor::start(stolen, move |_| Response::Revocations(forged.clone()));
+    let reply = Response::Revocations(forged.clone());
+    let impostor = Impostor::start(stolen, move |_| reply.clone());
     let mut connections = Vec::new();
     for peer in list_live_peers(&cluster) {
         for request in
-            [Request::AddRevocations(unsigned.clone()), Request::RaiseFeatureLevel(next_level)]
+            [Request::AddRevocations(forged.clone()), Request::RaiseFeatureLevel(next_level)]
         {
             assert!(matches!(impostor.call_peer(peer, request), Response::Denied(_)));
         }
