@@ -51,11 +51,15 @@ def measure_counters(cluster: Cluster, action: Callable[[], object]) -> tuple[li
 
 def run_client(cluster: Cluster, *arguments: object) -> int:
     """Run `heronfs`, and return its peak resident MiB."""
-    argv = [BINARY, *map(str, arguments)]
+    argv, peak_kib = [BINARY, *map(str, arguments)], 0
     process = subprocess.Popen(argv, env=cluster.environment, stdout=subprocess.DEVNULL)
-    _, status, usage = os.wait4(process.pid, 0)
-    assert status == 0, f"{argv} ended with status {status}"
-    return usage.ru_maxrss >> 10
+    # The peak that `wait4` reports includes this process, from before `exec`.
+    while process.poll() is None:
+        fields = Path(f"/proc/{process.pid}/status").read_text().partition("VmHWM:")[2].split()
+        peak_kib = int(fields[0]) if fields else peak_kib
+        time.sleep(0.005)
+    assert process.returncode == 0, f"{argv} exited with {process.returncode}"
+    return peak_kib >> 10
 
 
 def write_tree(root: Path, file_count: int, file_bytes: int) -> list[Path]:
