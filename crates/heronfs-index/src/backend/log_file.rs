@@ -4,8 +4,8 @@
 //! is durable. So a page of a later frame proves that a damaged frame was not torn by a power cut. No
 //! page is written twice in one pass over the ring, so a torn write cannot damage an earlier frame.
 //!
-//! A *confirmation* is that proof for the last frame: an empty frame without an fsync, which the next
-//! frame overwrites.
+//! A *confirmation* is that proof for the last frame: the page of a frame that ends where it starts. It
+//! has no fsync, and the next frame overwrites it.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -93,9 +93,10 @@ pub(crate) fn count_frame_pages(payload_bytes: usize) -> u64 {
 
 impl Frame {
     fn encode_pages(&self) -> Vec<u8> {
-        let Self { log_id, base_number, start: frame_start, ref payload, .. } = *self;
+        let Self { log_id, base_number, start: frame_start, ref payload, is_confirmation } = *self;
         let page_count = count_frame_pages(payload.len());
-        let (mut payloads, frame_end) = (payload.chunks(PAYLOAD_BYTES), frame_start + page_count);
+        let frame_end = frame_start + if is_confirmation { 0 } else { page_count };
+        let mut payloads = payload.chunks(PAYLOAD_BYTES);
         let mut pages = vec![0; page_count as usize * PAGE_BYTES];
         for (page, position) in pages.chunks_mut(PAGE_BYTES).zip(frame_start..) {
             let payload = payloads.next().unwrap_or_default();
@@ -213,6 +214,7 @@ fn decode_frames(content: &[u8], marker: LogMarker) -> Result<Vec<u8>, &'static 
     let (mut payload, mut position) = (Vec::new(), marker.start);
     while let Some((PageHeader { frame_start, frame_end, .. }, _)) = pages.get(&position)
         && *frame_start == position
+        && *frame_end > position
         && let frame_pages = pages.range(position..*frame_end)
         && frame_pages.clone().count() as u64 == frame_end - position
     {

@@ -103,6 +103,19 @@ fn damage_to_any_byte_of_a_confirmed_frame_is_an_error() {
 }
 
 #[test]
+fn confirmation_does_not_stand_for_the_frame_that_has_overwritten_it() {
+    let mut writer = Writer::new();
+    writer.append_frame(b"first").unwrap();
+    writer.write_confirmation();
+    let earlier = writer.storage.read_log();
+    (0..2).for_each(|byte| writer.append_frame(&[byte]).unwrap());
+    // A copy of a running peer's log can have pages of both times.
+    let mut content = writer.storage.read_log();
+    content[..earlier.len()].copy_from_slice(&earlier);
+    assert_eq!(decode_frames(&content, MARKER).ok(), None);
+}
+
+#[test]
 fn log_is_refused_unless_it_continues_the_checkpoint() {
     let mut writer = Writer::new();
     (0..3).for_each(|byte| writer.append_frame(&[byte]).unwrap());
