@@ -25,9 +25,8 @@ use crate::store::tables::update_founder_reservations;
 const GENESIS_POSITION: LogPosition = LogPosition { term: 1, index: 1 };
 /// The same with the numbers of a predecessor. It prevails over a first state without them.
 const CONTINUED_GENESIS_POSITION: LogPosition = LogPosition { term: 1, index: 2 };
-/// The largest number of unused reservations on one peer. The oldest is discarded. Each of a few
-/// index peers gets one for every volume that is being created.
-const MAX_FOUNDER_RESERVATION_COUNT: usize = 4096;
+/// The largest number of unused reservations on one peer. The oldest is discarded.
+const MAX_FOUNDER_RESERVATION_COUNT: usize = 256;
 /// A reservation fails if it is not durable after this long.
 const FOUNDER_RESERVATION_TIMEOUT: Duration = Duration::from_secs(5);
 

@@ -13,6 +13,8 @@ use super::probes::{RETENTION, VOLUME_NAMES};
 use crate::OperationHandle;
 
 const QUERY_INTERVAL: Duration = Duration::from_secs(5);
+/// The simulated client does not repeat a founding, which hundreds at once on 9 index peers need.
+const VOLUMES_PER_CLIENT: usize = 10;
 
 /// A query fails after the client's timeout, which is that of the commands.
 struct Availability {
@@ -33,14 +35,16 @@ impl Volumes {
         let names = VOLUME_NAMES.map(str::to_owned).into_iter().chain(further_names);
         let parse_name = |name: String| name.parse().expect("the name is valid");
         let names: Vec<Name> = names.take(volume_count).map(parse_name).collect();
-        let start_creation = |name: Name| {
-            let client_id = campus.simulation.add_client();
+        let start_creations = |names: &[Name]| {
+            let (client_id, names) = (campus.simulation.add_client(), names.to_vec());
             campus.simulation.start_operation(client_id, async move |io| {
-                io.create_volume(&name, RETENTION).await
+                for name in &names {
+                    io.create_volume(name, RETENTION).await;
+                }
             })
         };
-        let new_names = names.iter().skip(VOLUME_NAMES.len()).cloned();
-        let creations = new_names.map(start_creation).collect();
+        let new_names = names.get(VOLUME_NAMES.len()..).unwrap_or_default();
+        let creations = new_names.chunks(VOLUMES_PER_CLIENT).map(start_creations).collect();
         campus.wait_for_operations(creations);
 
         let keys = names.iter().map(|name| RingKey::from_volume_name(name.as_str())).collect();
