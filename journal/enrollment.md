@@ -55,7 +55,8 @@ A machine renews at each start and then daily, by the boot clock. Renewing at a 
 clock that is behind, and would take 60 days to move the machines to a new fleet credential. 4,000 daily renewals are one read of the root group every 16 s (computed).
 
 The same cycle exists if a fleet credential is revoked, and there the old certificate proves nothing, because the thief of the fleet key can
-forge one. `credential revoke` therefore refuses, even with `--force`, while most root voters have certificates from that fleet.
+forge one. `credential revoke` therefore refused, even with `--force`, while most root voters had certificates from that fleet. That check was
+removed when [machines stopped voting](index-peers.md).
 
 A fleet peer concludes from a `certificate_revoked` alert that it is revoked, and spreads that. A machine must not: release 0.2.0 sends this
 alert when the *issuing* fleet is revoked, and the machine would revoke itself for good. It asks an issuer instead.
