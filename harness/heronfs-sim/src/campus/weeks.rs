@@ -100,11 +100,17 @@ pub fn run_weeks(options: &CampusOptions, weeks: &WeeksOptions, seed: u64) -> Re
         ("instant_buildings_files", Outage::WeeknightAndBuildings),
         ("power_cut_files", Outage::PowerCut),
     ] {
-        let get_probability = |index: usize| {
-            let building = options.get_building(host_ids[index]);
-            outage.get_off_probability(population.habits[index].class, building)
+        // The result depends much on which buildings fail, so each takes its turn.
+        let building_count = options.buildings.filter(|_| outage == Outage::WeeknightAndBuildings);
+        let building_count = building_count.unwrap_or(1).max(1);
+        let estimate_files = |offset: usize| {
+            model.estimate_unavailable_files(&dataset, |index| {
+                let building = options.get_building(HostId(host_ids[index].0 + offset));
+                outage.get_off_probability(population.habits[index].class, building)
+            })
         };
-        report.add_figure(name, model.estimate_unavailable_files(&dataset, get_probability));
+        let total_count: f64 = (0..building_count).map(estimate_files).sum();
+        report.add_figure(name, total_count / building_count as f64);
     }
     model.report_spread(&dataset, &mut report);
     report
