@@ -124,6 +124,9 @@ pub struct Ranking<'a> {
     tier_range: (AvailabilityTier, AvailabilityTier),
     /// Element `i` counts the copies on the tier with index `i` or a better one.
     tier_copy_counts: [usize; AvailabilityTier::ALL.len()],
+    /// The zones of the copies on the best tier, and the number of those copies beyond one in each.
+    best_zones: Vec<&'a str>,
+    shared_zone_count: usize,
 }
 
 struct Candidate<'a> {
@@ -145,8 +148,16 @@ impl<'a> Ranking<'a> {
             (AvailabilityTier::MOSTLY_OFF, AvailabilityTier::ALWAYS_ON),
             |(best, worst), tier| (best.min(tier), worst.max(tier)),
         );
-        let tier_copy_counts = Default::default();
-        Self { key, purpose, candidates: Vec::new(), tier_range, tier_copy_counts }
+        let (tier_copy_counts, best_zones, shared_zone_count) = Default::default();
+        Self {
+            key,
+            purpose,
+            candidates: Vec::new(),
+            tier_range,
+            tier_copy_counts,
+            best_zones,
+            shared_zone_count,
+        }
     }
 
     /// Adds a peer that may receive `segment_bytes`. Its chance grows with its free space and with
@@ -191,23 +202,27 @@ impl<'a> Ranking<'a> {
         self.candidates.push(Candidate { peer, penalty, host_copy_count, zone_copy_count, score });
     }
 
-    /// Returns the best candidate, without counting it as a holder.
-    pub(crate) fn peek_best(&self) -> Option<&'a PeerInfo> {
-        self.find_best_position().map(|position| self.candidates[position].peer)
+    /// Returns the best candidate and the tier by which it ranks, without counting it as a holder.
+    pub(crate) fn peek_best(&self) -> Option<(&'a PeerInfo, AvailabilityTier)> {
+        let candidate = &self.candidates[self.find_best_position()?];
+        Some((candidate.peer, self.get_effective_tier(candidate)))
     }
 
     fn find_best_position(&self) -> Option<usize> {
         (0..self.candidates.len()).min_by_key(|&it| self.get_sort_key(&self.candidates[it]))
     }
 
-    /// Returns the tier by which `peer` ranks for the next copy.
-    pub(crate) fn get_effective_tier(&self, peer: &PeerInfo) -> AvailabilityTier {
-        let tier = peer.get_availability_tier();
+    /// Returns the tier by which `candidate` ranks for the next copy.
+    fn get_effective_tier(&self, candidate: &Candidate<'_>) -> AvailabilityTier {
+        let (peer, tier) = (candidate.peer, candidate.peer.get_availability_tier());
         let copy_count = self.tier_copy_counts[tier.get_index()].min(BEST_TIER_COPY_COUNT - 1);
         let has_space = self.purpose == RankPurpose::Keep
             || peer.used_bytes
                 < compute_share(peer.capacity_bytes, TIER_SPACE_PERCENTS[copy_count]);
-        let is_needed = self.tier_copy_counts[self.tier_range.0.get_index()] < BEST_TIER_COPY_COUNT;
+        // Copies that share a zone can fail together, so the tier then also ranks those in other zones.
+        let best_count = self.tier_copy_counts[self.tier_range.0.get_index()];
+        let shared_count = if candidate.zone_copy_count == 0 { self.shared_zone_count } else { 0 };
+        let is_needed = best_count - shared_count < BEST_TIER_COPY_COUNT;
         if is_needed && has_space { tier } else { self.tier_range.1 }
     }
 
@@ -223,14 +238,18 @@ impl<'a> Ranking<'a> {
             _ => u8::from(peer.link_busy) + u8::from(peer.downlink_busy),
         };
         let zone_and_link = (zone_copy_count.saturating_sub(1), link_load, zone_copy_count);
-        let tier = self.get_effective_tier(peer);
+        let tier = self.get_effective_tier(candidate);
         (penalty, host_copy_count, zone_excess, is_throttled, tier, zone_and_link, score)
     }
 
     /// Counts an existing copy against the candidates added so far.
-    pub fn count_copy(&mut self, holder: &PeerInfo) {
+    pub fn count_copy(&mut self, holder: &'a PeerInfo) {
         let tier_index = holder.get_availability_tier().get_index();
         self.tier_copy_counts[tier_index..].iter_mut().for_each(|count| *count += 1);
+        if tier_index <= self.tier_range.0.get_index() && !holder.zone.is_empty() {
+            self.shared_zone_count += usize::from(self.best_zones.contains(&holder.zone.as_str()));
+            self.best_zones.push(&holder.zone);
+        }
         for candidate in &mut self.candidates {
             let is_same_host = candidate.peer.host_id == holder.host_id;
             let is_same_zone = !holder.zone.is_empty() && candidate.peer.zone == holder.zone;

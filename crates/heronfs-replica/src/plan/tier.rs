@@ -53,8 +53,7 @@ pub fn select_tier_move<'a>(
         }
         let others = holders.iter().filter(|holder| holder.peer_id() != mover.peer_id());
         others.for_each(|holder| ranking.count_copy(holder));
-        let receiver = ranking.peek_best()?;
-        let tier = ranking.get_effective_tier(receiver);
+        let (receiver, tier) = ranking.peek_best()?;
         (tier.is_worth_move_from(mover.get_availability_tier())
             && !is_nearly_covered(holders, tier))
         .then_some(TierMove { mover, receiver })

@@ -72,6 +72,18 @@ fn best_tier_gets_four_copies_in_two_zones_and_three_in_one() {
 }
 
 #[test]
+fn next_tier_gets_the_other_copies_only_if_those_on_the_best_share_a_zone() {
+    for (server_zones, is_shared) in [([0, 1, 2, 2], true), ([0, 1, 2, 3], false)] {
+        let placements = place_segments(|index, info| {
+            info.zone = server_zones.get(index).unwrap_or(&index).to_string();
+            info.availability_tier = Some(AvailabilityTier::ALL[index / 4]);
+        });
+        assert!(placements.iter().all(|holders| count_below(holders, 4) == 4));
+        assert_eq!(placements.iter().all(|holders| count_below(holders, 8) == 6), is_shared);
+    }
+}
+
+#[test]
 fn best_tier_keeps_its_last_space_for_the_first_copies_of_later_segments() {
     for (used_percent, expected_count) in [(50, 4), (60, 3), (70, 2), (80, 1), (86, 0)] {
         let placements = place_segments(|index, info| {
