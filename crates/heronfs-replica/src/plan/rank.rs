@@ -223,7 +223,17 @@ impl<'a> Ranking<'a> {
         let best_count = self.tier_copy_counts[self.tier_range.0.get_index()];
         let shared_count = if candidate.zone_copy_count == 0 { self.shared_zone_count } else { 0 };
         let is_needed = best_count - shared_count < BEST_TIER_COPY_COUNT;
-        if is_needed && has_space { tier } else { self.tier_range.1 }
+        // The peers that are mostly off have the most free space, and would often get both other copies.
+        let (second_worst, worst) = (AvailabilityTier::OFTEN_OFF, self.tier_range.1);
+        if has_space && is_needed {
+            tier
+        } else if has_space
+            && self.tier_copy_counts[second_worst.get_index()] <= BEST_TIER_COPY_COUNT
+        {
+            tier.max(second_worst).min(worst)
+        } else {
+            worst
+        }
     }
 
     fn get_sort_key(&self, candidate: &Candidate<'_>) -> impl Ord + use<> {

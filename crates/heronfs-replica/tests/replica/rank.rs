@@ -37,7 +37,7 @@ fn copies_spread_evenly_over_two_zones_of_one_host() {
 
 #[test]
 fn four_copies_go_to_the_best_tier_and_the_others_anywhere() {
-    for tiers in AvailabilityTier::ALL.windows(2) {
+    for tiers in AvailabilityTier::ALL[..4].windows(2) {
         let placements = place_segments(|index, info| {
             info.availability_tier = Some(tiers[usize::from(index >= 5)]);
             // The uploads themselves can keep the links of the best tier busy.
@@ -81,6 +81,14 @@ fn next_tier_gets_the_other_copies_only_if_those_on_the_best_share_a_zone() {
         assert!(placements.iter().all(|holders| count_below(holders, 4) == 4));
         assert_eq!(placements.iter().all(|holders| count_below(holders, 8) == 6), is_shared);
     }
+}
+
+#[test]
+fn peers_that_are_mostly_off_get_one_copy_at_most() {
+    let placements = place_segments(|index, info| {
+        info.availability_tier = Some(AvailabilityTier::ALL[[0, 3, 4, 4][index / 4]]);
+    });
+    assert_eq!(placements.iter().map(|holders| count_below(holders, 8)).min(), Some(5));
 }
 
 #[test]
