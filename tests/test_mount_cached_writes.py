@@ -294,3 +294,50 @@ def test_call_that_locks_the_inode_does_not_wait_for_the_append_of_another_threa
         }[call]
         pool.submit(run_call).result(timeout=10)
         assert os.pread(log.fileno(), 9, 0) == b"ca"
+
+
+def test_reader_of_moved_appends_does_not_get_the_pages_of_a_new_reader(
+    directory, second_directory
+):
+    directory.write_remote("log", b"a")
+    with (
+        open(directory / "log", "ab", buffering=0) as log,
+        ByteReader(directory / "log", "sendfile") as reader,
+    ):
+        log.write(b"c")
+        assert reader.read_byte(1) == "c"
+        append_bytes(second_directory / "log", b"b")
+        os.fsync(log.fileno())
+        assert (directory / "log").read_bytes() == b"abc"
+        assert reader.read_byte(1) == "ESTALE"
+
+
+def test_reader_of_lost_stores_does_not_continue_without_them(directory, second_directory):
+    directory.write_remote("file", b"a")
+    with open(directory / "file", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+        with ByteReader(directory / "file", "pread") as reader:
+            mapping[:1] = b"c"
+            assert reader.read_byte() == "c"
+            append_bytes(second_directory / "file", b"b")
+            with expect_errno(errno.ESTALE):
+                mapping.flush()
+            assert reader.read_byte() == "ESTALE"
+        mapping.close()
+        with expect_errno(errno.ESTALE):
+            file.close()
+    assert (directory / "file").read_bytes() == b"ab"
+
+
+def test_store_that_a_refused_write_has_replaced_is_not_acknowledged(directory):
+    directory.write_remote("file", b"a")
+    with LockProcess() as outdated, LockProcess() as holder:
+        descriptor = outdated.open_file(directory / "file", os.O_WRONLY)
+        lock = holder.open_file(directory / "file")
+        assert outdated.run_call("pwrite", descriptor, b"a", 0) == 1
+        assert outdated.run_call("fsync", descriptor) is None
+        directory.write_remote("file", b"b")
+        assert holder.run_call("wait_for_lock", lock, "flock", "EX") is None
+        assert holder.run_call("store_mapped_byte", lock, b"c") is None
+        assert outdated.run_call("pwrite", descriptor, b"d", 0) == "ESTALE"
+        assert holder.run_call("fsync", lock) == "ESTALE"
+    assert directory.read_remote("file") == b"b"

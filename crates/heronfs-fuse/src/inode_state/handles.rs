@@ -310,20 +310,16 @@ impl InodeState {
             .then_some(time)
     }
 
-    /// Returns whether a handle that takes no locks has seen another version.
-    pub(super) fn has_outdated_reader(&self) -> bool {
-        self.handles.values().any(|handle| {
-            (handle.view, handle.lock_use) == (View::Outdated, LockUse::None)
-                && handle.is_readable()
-                && self.find_header_read(handle).is_none()
-        })
-    }
-
     /// Returns whether a new page could reach a handle that has seen other bytes. Its `read` asks the
     /// daemon first, and fails, but it can start a mapping, `sendfile` or `splice` without a request.
     pub(super) fn must_withhold_pages(&self) -> bool {
-        self.has_outdated_reader()
-            || self.handles.values().any(|it| it.view == View::Stale && it.is_readable())
+        let mut readers = self.handles.values().filter(|handle| handle.is_readable());
+        readers.any(|handle| match handle.view {
+            View::Outdated => {
+                handle.lock_use == LockUse::None && self.find_header_read(handle).is_none()
+            }
+            view => view == View::Stale,
+        })
     }
 
     /// Returns whether the only `read` of an outdated handle is so recent that it may still be copying
@@ -335,9 +331,12 @@ impl InodeState {
             .any(|time| self.now - time < MAX_READ_DURATION)
     }
 
-    /// Returns whether a lookup may return this inode for its version.
+    /// Returns whether a lookup may return this inode for its version. The kernel writes all mappings back
+    /// through one handle, which must not be a failed one.
     pub(crate) fn accepts_new_readers(&self) -> bool {
-        !self.must_withhold_pages() && self.get_excess_range().is_none()
+        !self.must_withhold_pages()
+            && !self.has_failed_mapping()
+            && self.get_excess_range().is_none()
     }
 
     /// Returns whether a grant may make this inode the result of lookups.

@@ -46,6 +46,8 @@ pub(crate) struct KernelCache {
     /// Those that have changed since. Only a new read or write of a page clears them, because the kernel can still
     /// send a writeback of a page that it has dropped.
     stale_ranges: RangeSet<u64>,
+    /// The bytes of the content that the write of a failed handle has replaced in their page, until that is read again.
+    pub(super) refused_ranges: RangeSet<u64>,
     /// The pages that were read since the last write through the page cache, with the thread that asked
     /// for each. 0 stands for several threads or an unknown one.
     recent_reads: RangeMap<u64, u32>,
@@ -132,6 +134,7 @@ impl KernelCache {
             let is_only_reader = !self.has_other_reader(&range, thread_id);
             self.recent_reads.insert(range.clone(), if is_only_reader { thread_id } else { 0 });
             self.stale_ranges.remove(range.clone());
+            self.refused_ranges.remove(range.clone());
             self.served_ranges.insert(range);
         }
         if !self.unraised_range.is_empty() {

@@ -12,6 +12,8 @@ mod handles;
 mod kernel_cache;
 mod reads;
 
+#[cfg(test)]
+mod simulation;
 mod times;
 mod truncation;
 mod versions;

@@ -12,6 +12,7 @@ use super::handles::{Usage, View};
 use super::{ALL_PAGES, AppendCaller, Caller, Draft, DraftKind, InodeState, Output};
 use crate::errno::Result;
 use crate::processes::ThreadProgress;
+use crate::ranges::intersect_ranges;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum WriteOrigin {
@@ -72,7 +73,16 @@ impl InodeState {
     /// Returns the ranges of the content that `write` changes, under the lock of the content.
     pub(crate) fn plan_write(&mut self, write: &Write) -> Result<Vec<Range<u64>>> {
         let Write { handle_id, range, origin } = write.clone();
-        self.check_handle(handle_id)?;
+        let result = if origin == WriteOrigin::Writeback || write.is_append() {
+            self.check_handle(handle_id)
+        } else {
+            self.check_edit(handle_id)
+        };
+        let content_range = intersect_ranges(&range, &(0..self.get_length()));
+        if result.is_err() && write.is_cached() && !content_range.is_empty() {
+            self.kernel_cache.refused_ranges.insert(content_range);
+        }
+        result?;
         if origin == WriteOrigin::Writeback {
             return Ok(self.plan_writeback(range));
         }
@@ -80,7 +90,6 @@ impl InodeState {
         let destination = if write.is_append() {
             length..length.saturating_add(range.end - range.start)
         } else {
-            self.check_edit(handle_id)?;
             self.record_usage(handle_id, Usage::Positioned);
             Some(range).filter(|range| !self.is_blind_write(range)).ok_or(Errno::ESTALE)?
         };
@@ -88,13 +97,15 @@ impl InodeState {
     }
 
     /// Returns the parts of `range` that no later change has replaced or removed. A mapping that has
-    /// lost its version cannot keep its stores, so it fails.
+    /// lost its version cannot keep its stores, nor one whose stores a refused write may have replaced, so it fails.
     fn plan_writeback(&mut self, range: Range<u64>) -> Vec<Range<u64>> {
-        if self.kernel_cache.has_stale_bytes(&range) {
-            for handle in self.handles.values_mut() {
-                if handle.can_modify_pages() && handle.view >= View::Outdated {
-                    handle.error.get_or_insert(Errno::ESTALE);
-                }
+        if self.kernel_cache.refused_ranges.overlaps(&range) {
+            self.expose_draft();
+            self.invalidate_views(false);
+        }
+        for handle in self.handles.values_mut().filter(|handle| handle.can_modify_pages()) {
+            if handle.view >= View::Outdated && self.kernel_cache.has_stale_bytes(&range) {
+                handle.error.get_or_insert(Errno::ESTALE);
             }
         }
         let end = range.end.min(self.get_length()).max(range.start);
@@ -138,6 +149,8 @@ impl InodeState {
                 self.lease_written_pages();
             }
             write.get_append_caller().inspect(|&caller| self.append_call.record_bytes(caller));
+        } else {
+            self.expose_draft();
         }
         let kind = if write.is_append() { DraftKind::Append } else { DraftKind::Edit };
         let draft = self.record_change(kind, length);
@@ -161,7 +174,7 @@ impl InodeState {
             return Some(ALL_PAGES);
         }
         // An outdated mapping would show the written pages beside the version that it has seen.
-        let is_wrong = self.has_outdated_reader() || self.kernel_cache.has_stale_bytes(range);
+        let is_wrong = self.must_withhold_pages() || self.kernel_cache.has_stale_bytes(range);
         Some(range.clone()).filter(|_| is_wrong && self.kernel_cache.has_served_bytes(range))
     }
 
@@ -178,11 +191,16 @@ impl InodeState {
             .extend(self.kernel_cache.has_pending_update().then_some(Output::SendKernelUpdate));
     }
 
-    /// Precedes the reply to a writeback.
-    pub(crate) fn finish_writeback(&mut self, result: Result<()>) {
+    /// Precedes the reply to the writeback of `range`. After an error, the kernel keeps the lost stores.
+    pub(crate) fn finish_writeback(&mut self, range: Range<u64>, result: Result<()>) {
         self.kernel_cache.writeback_count -= 1;
         self.kernel_cache.answered_writeback_count += 1;
-        result.unwrap_or_else(|errno| self.record_lost_stores(errno));
+        if let Err(errno) = result {
+            self.record_lost_stores(errno);
+            self.record_external_change(range);
+            self.expose_draft();
+            self.invalidate_views(false);
+        }
     }
 
     /// Accompanies the successful reply to `write`.

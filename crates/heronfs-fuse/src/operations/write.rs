@@ -46,7 +46,7 @@ impl FileSystem {
         inode.lock_state().start_write(&write);
         let result = self.write_draft(&inode, &write, data).await;
         if origin == WriteOrigin::Writeback {
-            inode.lock_state().finish_writeback(result);
+            inode.lock_state().finish_writeback(write.range.clone(), result);
             self.check_detachment();
         } else if write.is_cached() {
             self.finish_cached_write(&inode, &write.range, result.is_ok()).await?;
