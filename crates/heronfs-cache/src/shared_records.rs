@@ -95,3 +95,39 @@ pub(crate) async fn receive_memory(socket: &UnixStream) -> io::Result<SharedMemo
     let descriptor = socket.async_io(Interest::READABLE, receive_descriptor).await?;
     SharedMemory::open(descriptor.ok_or_else(|| io::Error::other("no descriptor has arrived"))?)
 }
+
+#[cfg(test)]
+mod tests {
+    use heronfs_exchange::{Block, Origin};
+
+    use super::*;
+    use crate::protocol::read_frame;
+
+    #[tokio::test]
+    async fn slot_is_reused_only_after_the_client_has_received_its_block() {
+        let (mut server, mut client) = UnixStream::pair().unwrap();
+        let mut writer =
+            SharedRecordWriter::send_memory(&mut server.split().1).await.unwrap().unwrap();
+        assert!(matches!(read_frame(&mut client).await, Ok(Reply::SharedMemory)));
+        let memory = receive_memory(&client).await.unwrap();
+        let mut write_block = |end: u64, received_count| {
+            let block =
+                Block { data: end.to_le_bytes().to_vec().into(), leaf_count: 1, proof: Vec::new() };
+            writer.write_blocks(
+                &[DeliveredBlock { block, origin: Origin::Cache }],
+                end,
+                received_count,
+            )
+        };
+        assert!((1..=UNSHARED_BLOCKS).all(|end| write_block(end, 0).is_none()));
+        let ends = 1000..1000 + u64::from(SLOT_COUNT);
+        let slots = Vec::from_iter(ends.clone().map(|end| write_block(end, 999).unwrap()[0]));
+        assert_eq!(write_block(ends.end, 999), None);
+        for (end, &slot) in ends.clone().zip(&slots) {
+            let mut data = [0; 8];
+            memory.read_bytes(get_slot_offset(slot) + HEADER_BYTES, &mut data).unwrap();
+            assert_eq!(u64::from_le_bytes(data), end);
+        }
+        assert_eq!(write_block(ends.end + 1, 1000), Some(vec![slots[0]]));
+    }
+}

@@ -55,16 +55,20 @@ impl HostCache {
         *self.disk_retry_at.lock() = BootTime::now() + DISK_RETRY_DELAY;
     }
 
-    /// A disk that has recovered counts as fast at once, because a slow one gets few reads.
+    pub(super) fn get_chunk_read_time(&self) -> Option<Duration> {
+        *self.chunk_read_time.lock()
+    }
+
+    /// The estimate stays near the last read, because a disk that counts as slow gets few.
     pub(super) fn record_chunk_read_time(&self, read_time: Duration) {
         let mut estimate = self.chunk_read_time.lock();
-        *estimate =
-            Some(estimate.map_or(read_time, |it| ((it + read_time) / 2).min(2 * read_time)));
+        let average = (estimate.unwrap_or(read_time) + read_time) / 2;
+        *estimate = Some(average.clamp(read_time * 3 / 4, read_time * 2));
     }
 
     /// Returns the bytes per second that the network can deliver.
     pub(super) fn estimate_link_rate(&self) -> f64 {
-        let rate = self.host.get_link_capacity() as f64;
+        let rate = self.host.get_link_capacity().max(self.exchange.get_link_rate()) as f64;
         let is_measured = rate > 0.0 && self.counters.lock().miss_bytes >= MIN_MEASURED_BYTES;
         if is_measured { rate } else { rate.max(DEFAULT_LINK_RATE) }
     }

@@ -83,6 +83,54 @@ fn slow_disk_costs_at_most_two_of_its_reads_and_a_stalled_one_a_timeout() {
     }
 }
 
+/// Reads a cached file from a cold disk once for each of `cache_read_times`. Returns the number of
+/// hits in the last read, and its duration.
+fn reread_cold_file(cache_read_times: &[Duration]) -> (usize, Duration) {
+    let (mut scenario, blob) =
+        (Scenario::new(0), Blob::new(1000, CHUNK_COUNT as usize * CHUNK_BYTES));
+    scenario.cluster.volume.0.lock().files.insert(0, blob.clone());
+    assert!(!scenario.is_read_from_cache(&blob));
+    let reread_file = |&cache_read_time: &Duration| {
+        let released_at = BootTime::now() + Duration::from_secs(8);
+        scenario
+            .cluster
+            .run_until("the peer releases its memory", |_| BootTime::now() >= released_at);
+        scenario.evict_cache_files();
+        {
+            let mut volume = scenario.cluster.volume.0.lock();
+            (volume.cache_read_time, volume.block_time) = (cache_read_time, LINK_TIME / 2);
+            volume.link_capacity = (CHUNK_BYTES as f64 / LINK_TIME.as_secs_f64()) as u64;
+        }
+        let started_at = BootTime::now();
+        let handle = scenario.cluster.start_read(scenario.describe_whole_read(blob.clone()));
+        let result = scenario.cluster.finish_read(handle);
+        assert!(result.is_complete);
+        let hit_count = result.origins.iter().filter(|it| **it == Origin::Cache).count();
+        (hit_count, BootTime::now() - started_at)
+    };
+    Vec::from_iter(cache_read_times.iter().map(reread_file)).pop().unwrap()
+}
+
+#[test]
+fn disk_and_link_of_equal_speed_share_a_read() {
+    let (hit_count, duration) = reread_cold_file(&[LINK_TIME; 2]);
+    assert!((48..=80).contains(&hit_count), "{hit_count} of 128 blocks were hits");
+    assert!(duration <= LINK_TIME * CHUNK_COUNT * 7 / 10, "{duration:?}");
+}
+
+#[test]
+fn disk_of_an_eighth_of_the_link_adds_to_it() {
+    let (hit_count, duration) = reread_cold_file(&[LINK_TIME * 8; 2]);
+    assert!(hit_count >= 8, "{hit_count} of 128 blocks were hits");
+    assert!(duration <= LINK_TIME * CHUNK_COUNT * 11 / 10, "{duration:?}");
+}
+
+#[test]
+fn runs_of_a_disk_that_has_become_slow_are_fetched() {
+    let (_, duration) = reread_cold_file(&[LINK_TIME / 8, LINK_TIME * 8]);
+    assert!(duration <= LINK_TIME * CHUNK_COUNT * 3 / 2, "{duration:?}");
+}
+
 #[test]
 fn chunk_that_a_slow_disk_has_in_part_is_fetched_whole() {
     let (mut scenario, blob) =

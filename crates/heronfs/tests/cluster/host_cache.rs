@@ -119,6 +119,19 @@ fn ranges_and_concurrent_reads_fill_the_cache_for_later_processes() {
 }
 
 #[test]
+fn long_cold_read_passes_through_the_cache_without_a_failure() {
+    let (directory, cluster, _) = start_cluster();
+    let (large, output) = (generate_content("large", 40 << 20), directory.path().join("output"));
+    cluster.put("/data/large", &large);
+    let finished = cluster.run(&["cat", "/data/large", "--log=heronfs_cache=info"]);
+    assert!(!finished.get_stderr().contains("failed verification"), "{}", finished.get_stderr());
+    assert!(finished.expect_success() == large);
+    cluster.run(&["cache", "clear"]).expect_success();
+    cluster.run(&["get", "/data/large", output.to_str().unwrap()]).expect_success();
+    assert!(fs::read(output).unwrap() == large);
+}
+
+#[test]
 fn single_pass_stays_within_the_size_and_keeps_a_file_that_was_reused() {
     let (_directory, cluster, content) = start_cluster();
     let peer = warm_cache(&cluster);

@@ -37,8 +37,8 @@ pub(super) struct PendingRun {
     resident: Option<(StoredRun, BootTime)>,
     /// The time of its read, relative to that of a whole chunk; 0 if it needs none.
     disk_cost: f64,
-    /// The time that the plan has assumed for a whole chunk.
-    chunk_time: Option<Duration>,
+    /// The disk reads it even if the network would be faster.
+    is_first_read: bool,
 }
 
 /// Where the blocks of a [`PendingRun`] come from.
@@ -126,46 +126,52 @@ impl Stream<'_> {
         has_used_disk: &mut bool,
     ) -> Option<PendingRun> {
         let position = self.state.borrow().planned_count;
-        let mut chunk_time = *self.cache.chunk_read_time.lock();
         if let Some(run) = self.open_resident_run(&extent) {
             let state = self.state.borrow();
             let is_sent_soon = state.disk_cost == 0.0 && state.missing_ids.is_empty();
             let is_kept =
                 state.count_stored_runs() < MAX_OPEN_RUNS && (is_sent_soon || run.retain_pages());
             let resident = is_kept.then(|| (run, BootTime::now()));
-            return Some(PendingRun { extent, position, resident, disk_cost: 0.0, chunk_time });
+            return Some(PendingRun {
+                extent,
+                position,
+                resident,
+                disk_cost: 0.0,
+                is_first_read: false,
+            });
         }
         if !self.may_read_disk() {
             return None;
         }
         let disk_cost = self.compute_disk_cost(&extent);
-        if std::mem::replace(has_used_disk, true) && !self.is_warming {
-            if chunk_time.is_none()
-                && !self.update_state(|state| std::mem::replace(&mut state.has_awaited_disk, true))
-            {
-                let _ = timeout(PLANNED_DELAY, self.wait_until(|it| it.disk_cost == 0.0)).await;
-                chunk_time = *self.cache.chunk_read_time.lock();
-            }
-            let read_time = chunk_time?.mul_f64(self.state.borrow().disk_cost + disk_cost);
-            let end = position + extent.blocks.len() as u64;
-            if read_time > self.estimate_arrival(end, chunk_time) + PLANNED_DELAY {
-                return None;
-            }
+        let is_first_read = !std::mem::replace(has_used_disk, true);
+        let run = PendingRun { extent, position, resident: None, disk_cost, is_first_read };
+        if is_first_read || self.is_warming {
+            return Some(run);
         }
-        Some(PendingRun { extent, position, resident: None, disk_cost, chunk_time })
+        if self.cache.get_chunk_read_time().is_none()
+            && !self.update_state(|state| std::mem::replace(&mut state.has_awaited_disk, true))
+        {
+            let _ = timeout(PLANNED_DELAY, self.wait_until(|it| it.disk_cost == 0.0)).await;
+        }
+        let queued_cost = self.state.borrow().disk_cost + disk_cost;
+        let read_time = self.cache.get_chunk_read_time()?.mul_f64(queued_cost);
+        (read_time <= self.estimate_arrival(&run) + PLANNED_DELAY).then_some(run)
     }
 
     fn may_read_disk(&self) -> bool {
         !self.cache.is_disk_stalled() && (self.is_warming || !self.cache.host.is_disk_busy())
     }
 
-    /// Returns the time until the disk and the link together have delivered `position` blocks. A disk
-    /// with [`MIN_DISK_SPEEDUP`] times the link's rate is so always in time.
-    fn estimate_arrival(&self, position: u64, chunk_time: Option<Duration>) -> Duration {
+    /// Returns the time until the disk and the link together have delivered the stream up to the end of
+    /// `run`. A disk with [`MIN_DISK_SPEEDUP`] times the link's rate is so always in time.
+    fn estimate_arrival(&self, run: &PendingRun) -> Duration {
         let (link_rate, chunk_bytes) =
             (self.cache.estimate_link_rate(), self.cache.get_chunk_size().bytes() as f64);
+        let chunk_time = self.cache.get_chunk_read_time();
         let disk_rate = chunk_time.map_or(0.0, |time| chunk_bytes / time.as_secs_f64());
-        let block_count = position.saturating_sub(self.state.borrow().sent_count);
+        let block_count =
+            run.position - self.state.borrow().sent_count + run.extent.blocks.len() as u64;
         let rate = (link_rate + disk_rate).min(link_rate * MIN_DISK_SPEEDUP);
         Duration::from_secs_f64((block_count * BLOCK_BYTES as u64) as f64 / rate)
     }
@@ -216,8 +222,9 @@ impl Stream<'_> {
     pub(super) async fn renew_run(&self, extent: &Extent, prepared: PreparedRun) -> PreparedRun {
         let PreparedRun::Resident(run, checked_at) = prepared else { return prepared };
         let (extent, resident) = (extent.clone(), Some((run, checked_at)));
-        let chunk_time = *self.cache.chunk_read_time.lock();
-        let pending = PendingRun { extent, position: 0, resident, disk_cost: 0.0, chunk_time };
+        let position = self.state.borrow().sent_count;
+        let pending =
+            PendingRun { extent, position, resident, disk_cost: 0.0, is_first_read: false };
         self.prepare_run(&pending).await
     }
 
@@ -245,17 +252,18 @@ impl Stream<'_> {
         PreparedRun::Fetched(fetch)
     }
 
-    /// Returns `None` if the file is unreadable, or the disk is much slower than the plan has assumed.
+    /// Returns `None` if the file is unreadable or the disk is late. Since the plan, the disk can have
+    /// become slower, the link faster, and a run can have left the page cache.
     async fn load_run_in_time(&self, pending: &PendingRun) -> Option<StoredRun> {
         let (cache, disk_cost) = (self.cache, self.compute_disk_cost(&pending.extent));
-        let arrival = self.estimate_arrival(pending.position, pending.chunk_time);
-        let planned_time = pending.chunk_time.filter(|_| !self.is_warming);
-        let max_time = planned_time
-            .map_or(Duration::MAX, |it| arrival + it.mul_f64(2.0 * disk_cost) + MAX_DELAY);
-        let expected_time = cache.chunk_read_time.lock().unwrap_or_default().mul_f64(disk_cost);
-        if !self.may_read_disk() || expected_time > max_time {
+        let arrival = self.estimate_arrival(pending);
+        let expected_time = cache.get_chunk_read_time().map(|time| time.mul_f64(disk_cost));
+        let expected_time = expected_time.filter(|_| !self.is_warming);
+        let is_late = expected_time > Some(arrival + PLANNED_DELAY);
+        if !self.may_read_disk() || (is_late && !pending.is_first_read) {
             return None;
         }
+        let max_time = expected_time.map_or(DISK_TIMEOUT, |time| arrival + 2 * time + MAX_DELAY);
         let (started_at, (chunk_id, range)) =
             (BootTime::now(), self.locate_records(&pending.extent));
         let load = async {
