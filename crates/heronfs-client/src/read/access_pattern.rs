@@ -5,8 +5,13 @@ use std::ops::Range;
 
 /// The number of interleaved sequential runs that a file follows.
 pub(super) const MAX_RUNS: usize = 4;
-/// The read-ahead is this many times the bytes that the run has read.
+/// The read-ahead is at least this many times the bytes that the run has read.
 const GROWTH_FACTOR: u64 = 4;
+/// The factor is the run's length in these units if that is more. A fast link needs the holders of many
+/// chunks at once, and each round of growth costs the time of a disk read.
+const GROWTH_UNIT_BYTES: u64 = 1 << 20;
+/// The unit for a run from the start of the file, which usually continues to its end.
+const FIRST_GROWTH_UNIT_BYTES: u64 = 64 << 10;
 /// The read-ahead is extended each time one in this many of its bytes has been read. Extending it
 /// at each small read would fetch with as many small requests.
 const REFILL_DIVISOR: u64 = 8;
@@ -16,7 +21,7 @@ const MAX_REFILL_BYTES: u64 = 512 << 10;
 /// the kernel reads the pages of a mapping concurrently.
 const MAX_GAP_FACTOR: u64 = 4;
 /// A longer gap costs more to fetch than to skip.
-const MAX_GAP_BYTES: u64 = 256 << 10;
+pub(super) const MAX_GAP_BYTES: u64 = 256 << 10;
 /// A read of this size at the start of a file begins a run at once. Smaller ones may be of a header.
 const MIN_STREAMING_READ_BYTES: u64 = 512 << 10;
 /// Strides that differ by no more than this are equal: formats put metadata between their records.
@@ -28,8 +33,8 @@ const MAX_PREDICTED_BYTES: u64 = 16 << 20;
 /// What to fetch after a read.
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum Prediction {
-    /// The run that began at `run_start` continues with `range`.
-    Run { run_start: u64, range: Range<u64> },
+    /// The run continues with this range.
+    Run(Range<u64>),
     /// Records of a strided read that were not predicted before.
     Records(Vec<Range<u64>>),
 }
@@ -82,16 +87,19 @@ impl AccessPattern {
             run.range.end = next.range.end;
         }
         let Range { start, end } = run.range;
+        let unit_bytes = if start == 0 { FIRST_GROWTH_UNIT_BYTES } else { GROWTH_UNIT_BYTES };
+        let scale_length =
+            |length: u64| length.saturating_mul(GROWTH_FACTOR.max(length / unit_bytes));
         let ahead_bytes = match self.expected_run_bytes.checked_sub(end - start) {
-            Some(remaining_bytes) => remaining_bytes.min((end - start) * GROWTH_FACTOR),
-            None => (end - start - self.expected_run_bytes) * GROWTH_FACTOR,
+            Some(remaining_bytes) => remaining_bytes.min(scale_length(end - start)),
+            None => scale_length(end - start - self.expected_run_bytes),
         };
         let is_due = ahead_bytes > 0 && end >= run.refill_offset;
         if is_due {
             run.refill_offset = end + (ahead_bytes / REFILL_DIVISOR).min(MAX_REFILL_BYTES);
         }
         self.runs.push_back(run);
-        is_due.then(|| Prediction::Run { run_start: start, range: end..end + ahead_bytes })
+        is_due.then(|| Prediction::Run(end..end.saturating_add(ahead_bytes)))
     }
 
     fn start_run(&mut self, range: Range<u64>) -> Option<Prediction> {
@@ -141,7 +149,7 @@ mod tests {
             let missing = list_pages(range.clone()).filter(|page| !unread_pages.remove(page));
             miss_count += missing.count().min(1);
             let ranges = match pattern.record_read(range) {
-                Some(Prediction::Run { range, .. }) => vec![range],
+                Some(Prediction::Run(range)) => vec![range],
                 Some(Prediction::Records(ranges)) => ranges,
                 None => Vec::new(),
             };
@@ -162,13 +170,13 @@ mod tests {
         let mut pattern = AccessPattern::default();
         let [.., prediction] =
             [0, 1, 3, 2, 4].map(|index| pattern.record_read(index * MIB..(index + 1) * MIB));
-        assert_eq!(prediction, Some(Prediction::Run { run_start: 0, range: 5 * MIB..25 * MIB }));
+        assert_eq!(prediction, Some(Prediction::Run(5 * MIB..405 * MIB)));
     }
 
     #[test]
     fn only_a_large_first_read_starts_the_read_ahead() {
         assert_eq!(replay_reads([0], MIB / 4), (1, 0));
-        assert_eq!(replay_reads([0], MIB), (1, GROWTH_FACTOR * MIB));
+        assert_eq!(replay_reads([0], MIB), (1, 16 * MIB));
     }
 
     #[test]
@@ -180,7 +188,7 @@ mod tests {
 
     #[test]
     fn scattered_frames_waste_read_ahead_only_until_their_length_is_known() {
-        let frame_offsets = (0..100u64).map(|frame| frame * frame * 20 * MIB);
+        let frame_offsets = (1..101u64).map(|frame| frame * frame * 20 * MIB);
         let offsets = frame_offsets.flat_map(|start| (0..16).map(move |n| start + n * MIB / 8));
         let (miss_count, unread_bytes) = replay_reads(offsets, MIB / 8);
         assert_eq!(miss_count, 200);

@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use super::ReadStream;
 use super::node::VersionHold;
 use super::read_ahead::ReadAhead;
+use super::run_stream::RunRead;
 use crate::error::expect_reply;
 use crate::{Client, Error, LEASE_DURATION, Lease, Result};
 
@@ -158,9 +159,23 @@ impl File {
             return Ok(Vec::new());
         }
         let read_all = async {
-            let pieces = self.read_ahead.lock().record_read(&self.version, range.clone());
+            let run_read = self.read_ahead.lock().record_read(&self.version, range.clone());
+            let pieces = run_read.as_ref().and_then(RunRead::get_pieces);
             if let Some(pieces) = pieces.or_else(|| self.version.get_cached_pieces(range.clone())) {
                 return Ok(pieces);
+            }
+            if let Some(run_read) = run_read {
+                let started_at = BootTime::now();
+                match run_read.wait_for_pieces().await {
+                    Ok(Some(pieces)) => return Ok(pieces),
+                    Err(error)
+                        if BootTime::now() - started_at > self.version.client.timeout() / 2 =>
+                    {
+                        return Err(error);
+                    }
+                    // The stream has spent most of its timeout before this read, or none.
+                    _ => {}
+                }
             }
             let (mut stream, mut pieces) = (self.read_range(range), Vec::new());
             while let Some(piece) = stream.next().await? {

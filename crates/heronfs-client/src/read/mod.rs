@@ -6,6 +6,7 @@ mod extent_producer;
 mod file;
 mod node;
 mod read_ahead;
+mod run_stream;
 mod stream;
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -157,8 +158,7 @@ impl Client {
             Ok(file) = open_tentatively => file,
         };
         let end = options.range.end.min(file.entry().size);
-        let prefetch =
-            Prefetch::start(file.pinned_version(), options.range.start.min(end)..end, end);
+        let prefetch = Prefetch::start(file.pinned_version(), options.range.start.min(end)..end);
         let result = index_call.await;
         tokio::spawn(async move {
             tokio::time::sleep(ELECTION_PREFETCH_LINGER).await;

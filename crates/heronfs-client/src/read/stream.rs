@@ -25,6 +25,7 @@ pub struct ReadStream {
     ready: VecDeque<Bytes>,
     /// The start of the read, while a lease must still show that the version was current then.
     started_at: Option<BootTime>,
+    read_ahead_count: u64,
 }
 
 impl ReadStream {
@@ -37,6 +38,7 @@ impl ReadStream {
             producer: ExtentProducer::from_ranges(version, ranges, false),
             ready: VecDeque::new(),
             started_at,
+            read_ahead_count: MAX_READ_AHEAD_BLOCKS,
         }
     }
 
@@ -57,8 +59,13 @@ impl ReadStream {
         Ok(self.ready.drain(..).collect())
     }
 
+    /// Fetches at most `block_count` blocks beyond those that were returned.
+    pub(super) fn limit_read_ahead(&mut self, block_count: u64) {
+        self.read_ahead_count = block_count.min(MAX_READ_AHEAD_BLOCKS);
+    }
+
     pub(super) async fn start_fetching(&mut self) -> Result<()> {
-        self.producer.feed_extents(MAX_READ_AHEAD_BLOCKS).await
+        self.producer.feed_extents(self.read_ahead_count).await
     }
 
     /// Continues a tentative read under the lease of `file`, unless that has other content.

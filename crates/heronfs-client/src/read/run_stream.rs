@@ -1,0 +1,238 @@
+//! Serves the reads of one sequential run from one stream.
+//!
+//! A task keeps a little more than the reads have asked for, so that they need neither a thread switch nor
+//! the lock of the scheduler. The rest of the read-ahead stays in the exchange, or in the host's cache.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use heronfs_proto::BLOCK_BYTES;
+use tokio::sync::watch;
+use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::ReadStream;
+use super::access_pattern::MAX_GAP_BYTES;
+use super::file::PinnedVersion;
+use crate::{Error, Result};
+
+/// A run keeps at most this much beyond its reads, and the open streams of a process share a total.
+const MAX_BUFFERED_BYTES: u64 = 2 << 20;
+const TOTAL_BUFFERED_BYTES: u64 = 32 << 20;
+/// The stream of an idle reader closes after this long, and with it the connections to its holders.
+const IDLE_STREAM_TIMEOUT: Duration = Duration::from_secs(3);
+
+static OPEN_STREAM_COUNT: AtomicU64 = AtomicU64::new(0);
+
+fn get_buffer_limit() -> u64 {
+    MAX_BUFFERED_BYTES.min(TOTAL_BUFFERED_BYTES / OPEN_STREAM_COUNT.load(Ordering::Relaxed).max(1))
+}
+
+/// Counts an open stream until it is dropped.
+struct StreamCountGuard;
+
+impl StreamCountGuard {
+    fn new() -> Self {
+        OPEN_STREAM_COUNT.fetch_add(1, Ordering::Relaxed);
+        Self
+    }
+}
+
+impl Drop for StreamCountGuard {
+    fn drop(&mut self) {
+        OPEN_STREAM_COUNT.fetch_sub(1, Ordering::Relaxed);
+    }
+}
+
+/// Consecutive bytes of the file.
+#[derive(Default)]
+struct Buffer {
+    range: Range<u64>,
+    pieces: VecDeque<Bytes>,
+}
+
+impl Buffer {
+    fn get_pieces(&self, range: &Range<u64>) -> Option<Vec<Bytes>> {
+        let mut skipped_bytes = range.start.checked_sub(self.range.start)? as usize;
+        let mut missing_bytes = (range.end - range.start) as usize;
+        let mut pieces = Vec::new();
+        for piece in &self.pieces {
+            let start = skipped_bytes.min(piece.len());
+            let length = missing_bytes.min(piece.len() - start);
+            pieces.extend((length > 0).then(|| piece.slice(start..start + length)));
+            (skipped_bytes, missing_bytes) = (skipped_bytes - start, missing_bytes - length);
+        }
+        (missing_bytes == 0).then_some(pieces)
+    }
+
+    fn remove_pieces_before(&mut self, offset: u64) {
+        while let Some(piece) =
+            self.pieces.pop_front_if(|piece| self.range.start + piece.len() as u64 <= offset)
+        {
+            self.range.start += piece.len() as u64;
+        }
+    }
+}
+
+#[derive(Default)]
+struct State {
+    buffer: Buffer,
+    /// Without it the next read opens the stream at its own offset.
+    is_open: bool,
+    /// The end of the furthest read, and that of the read-ahead.
+    read_end: u64,
+    window_end: u64,
+    /// The starts of the unfinished reads.
+    pending_starts: Vec<u64>,
+    /// The number of failed streams, and the last error.
+    failure: (u64, Option<Error>),
+}
+
+impl State {
+    fn needs_bytes(&self) -> bool {
+        self.buffer.range.end < self.window_end.min(self.read_end + get_buffer_limit())
+    }
+}
+
+/// Dropping it, and its last [`RunRead`], stops the fetch.
+pub(super) struct RunStream {
+    state: watch::Sender<State>,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl RunStream {
+    pub fn start(version: &Arc<PinnedVersion>) -> Arc<Self> {
+        let state = watch::Sender::default();
+        let task = tokio::spawn(run_streams(version.clone(), state.clone()));
+        Arc::new(Self { state, _task: AbortOnDropHandle::new(task) })
+    }
+
+    /// Returns whether the bytes at `offset` are buffered, or follow the furthest read closely.
+    pub fn is_near(&self, offset: u64) -> bool {
+        let state = self.state.borrow();
+        let start = match state.is_open {
+            true => state.buffer.range.start,
+            false => state.read_end.saturating_sub(MAX_GAP_BYTES),
+        };
+        (start..=state.read_end + MAX_GAP_BYTES).contains(&offset)
+    }
+
+    /// Starts the read of `range`, and extends the read-ahead to `window_end`. The stream is new, or
+    /// [near](Self::is_near) `range`.
+    pub fn start_read(self: &Arc<Self>, range: Range<u64>, window_end: u64) -> RunRead {
+        let mut failure_count = 0;
+        self.state.send_if_modified(|state| {
+            let was_open = std::mem::replace(&mut state.is_open, true);
+            if !was_open {
+                state.buffer = Buffer { range: range.start..range.start, ..Buffer::default() };
+                state.read_end = range.end;
+            }
+            // A slow reader takes long to empty the buffer, and its read-ahead must grow meanwhile.
+            let is_grown = window_end.saturating_sub(range.end) / 2
+                > state.window_end.saturating_sub(range.end);
+            state.read_end = state.read_end.max(range.end);
+            state.window_end = state.window_end.max(window_end).max(range.end);
+            state.pending_starts.push(range.start);
+            failure_count = state.failure.0;
+            // The task is woken for a whole batch, unless the read waits for it.
+            let is_low = state.buffer.range.end < state.read_end + get_buffer_limit() / 2;
+            !was_open || is_grown || (is_low && state.needs_bytes())
+        });
+        RunRead { run: self.clone(), range, failure_count }
+    }
+}
+
+/// One read, whose bytes stay in the buffer until it is dropped.
+pub(super) struct RunRead {
+    run: Arc<RunStream>,
+    range: Range<u64>,
+    failure_count: u64,
+}
+
+impl RunRead {
+    /// Returns the bytes if they have arrived.
+    pub fn get_pieces(&self) -> Option<Vec<Bytes>> {
+        self.run.state.borrow().buffer.get_pieces(&self.range)
+    }
+
+    /// Returns `None` if the stream has passed the bytes.
+    pub async fn wait_for_pieces(&self) -> Result<Option<Vec<Bytes>>> {
+        let mut states = self.run.state.subscribe();
+        let has_failed = |state: &State| state.failure.0 != self.failure_count;
+        let has_ended = |it: &State| has_failed(it) || it.buffer.range.end >= self.range.end;
+        let state = states.wait_for(has_ended).await.expect("`run` has a sender");
+        match state.failure.1.clone().filter(|_| has_failed(&state)) {
+            Some(error) => Err(error),
+            None => Ok(state.buffer.get_pieces(&self.range)),
+        }
+    }
+}
+
+impl Drop for RunRead {
+    fn drop(&mut self) {
+        self.run.state.send_if_modified(|state| {
+            let index = state.pending_starts.iter().position(|&start| start == self.range.start);
+            state.pending_starts.swap_remove(index.expect("the read was added"));
+            // The kernel's concurrent reads can arrive out of order.
+            let kept_start = self.range.start.saturating_sub(MAX_GAP_BYTES.min(get_buffer_limit()));
+            let kept_start = state.pending_starts.iter().copied().fold(kept_start, u64::min);
+            state.buffer.remove_pieces_before(kept_start);
+            false
+        });
+    }
+}
+
+async fn run_streams(version: Arc<PinnedVersion>, state: watch::Sender<State>) {
+    loop {
+        let _ = state.subscribe().wait_for(|state| state.is_open).await;
+        if let Err(error) = fill_buffer(&version, &state).await {
+            state.send_modify(|state| {
+                (state.is_open, state.failure) = (false, (state.failure.0 + 1, Some(error)));
+                state.buffer.remove_pieces_before(u64::MAX);
+            });
+        }
+    }
+}
+
+/// Returns once the reader is idle, with the stream closed.
+async fn fill_buffer(version: &Arc<PinnedVersion>, state: &watch::Sender<State>) -> Result<()> {
+    let (_count_guard, size) = (StreamCountGuard::new(), version.entry.size);
+    let mut changes = state.subscribe();
+    let range = changes.borrow().buffer.range.end..size;
+    let mut stream = ReadStream::new(version.clone(), [range], None);
+    loop {
+        let (position, window_end, read_end, needs_bytes) = {
+            let state = changes.borrow_and_update();
+            (state.buffer.range.end, state.window_end, state.read_end, state.needs_bytes())
+        };
+        let block_length = BLOCK_BYTES as u64;
+        let block_count = window_end.div_ceil(block_length).saturating_sub(position / block_length);
+        stream.limit_read_ahead(block_count);
+        if needs_bytes && position < size {
+            let batch = stream.next_batch().await?;
+            state.send_modify(|state| {
+                state.buffer.range.end += batch.iter().map(|it| it.len() as u64).sum::<u64>();
+                state.buffer.pieces.extend(batch);
+            });
+            continue;
+        }
+        stream.start_fetching().await?;
+        let close_if_idle = |state: &mut State| {
+            let is_idle = state.read_end == read_end && state.pending_starts.is_empty();
+            if is_idle {
+                state.is_open = false;
+                state.buffer.remove_pieces_before(u64::MAX);
+            }
+            is_idle
+        };
+        if timeout(IDLE_STREAM_TIMEOUT, changes.changed()).await.is_err()
+            && state.send_if_modified(close_if_idle)
+        {
+            return Ok(());
+        }
+    }
+}
