@@ -174,6 +174,8 @@ impl Dispatcher {
         operation: impl FnOnce(Arc<FileSystem>) -> F,
     ) {
         let _runtime_guard = self.runtime.enter();
+        // The kernel reads pages ahead, which hides the wake-up that polling would save.
+        let may_poll = policy.registration.is_none();
         // The step includes all that can sleep for a lock, or the barrier would take this thread for idle.
         let (poll, mut operation) = self.file_system.session_threads.run_first_step(|| {
             let mut operation = Box::pin(operation(self.file_system.clone()));
@@ -182,7 +184,7 @@ impl Dispatcher {
         });
         if let (Poll::Ready(result), is_back_to_back) = poll {
             reply.send_result(result);
-            return self.poller.wait_for_request(is_back_to_back);
+            return self.poller.wait_for_request(is_back_to_back && may_poll);
         }
         let (request_id, thread_id) = (request.request_id().0, request.pid());
         let (interrupts, file_system) = (self.interrupts.clone(), self.file_system.clone());
