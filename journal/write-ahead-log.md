@@ -53,11 +53,15 @@ The median `stat` of those runs was 0.95, 0.77 and 0.86 ms in 0.2.0; 1.16, 0.82 
 While a Raft snapshot is open, redb reuses no page that a checkpoint has stored. It does reuse the others, but only once the snapshot's own state is in a checkpoint. Over 1,000 commits a source
 grew by 11.7 MB with the log alone, and by 0.8 MB with a checkpoint after the opening (simulated). The growth still follows the amount of changed data.
 
+`measure_voter_replacement` with 200,000 files, one run beside other tests: a follower with cold reads was replaced in 5.4 s without an election, and a former voter needed 14 MB of log after 100,000 changes.
+Behind 30 Mbit/s and beside 5,300 writes/s, one Raft snapshot sufficed, in 152 s. Most voters' files then had 371 to 375 MB, and the two largest 402 and 521 MB. That run has no counterpart without the log.
+
 With 2,000 groups on a peer, one commit in each took 2 fsyncs, the log stayed at 8 MiB, and opening the database with its replay took 0.2 s (simulated disk, debug build).
 
 ## What failed
 
 - The confirmation first had an fsync, which broke the rule that an idle group makes none. It is now an unsynced page that the next frame overwrites.
+- A confirmation first was an ordinary empty frame. A copy of a running peer's log could then have it in place of the frame that overwrote it, and the replay skipped that frame.
 - The file first grew in steps of 256 KiB, and a disk that was short of space kept it. Two tests of freed space noticed.
 - redb truncates its file after its last fsync, so a compaction's result stayed in the queue once no second sync followed.
 - A replay fills redb's cache. The tests of cold reads now restart a peer twice.
