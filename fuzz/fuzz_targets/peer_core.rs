@@ -227,6 +227,7 @@ fn build_seed() -> Vec<u8> {
         nearest: vec![build_contact(2)],
         answer: Some(Answer::Peers(vec![build_contact(3)])),
         zones: Vec::new(),
+        tiers: Vec::new(),
         extra_positions: Default::default(),
     };
     let witnesses = (1..=NEIGHBOR_COUNT).map(|index| (build_contact(index), 3)).collect();

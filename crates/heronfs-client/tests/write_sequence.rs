@@ -72,6 +72,7 @@ fn answer_call(target: Target, request: &Request) -> CallResult {
         nearest: Vec::new(),
         answer: Some(answer),
         zones: Vec::new(),
+        tiers: Vec::new(),
         extra_positions: Default::default(),
     })))
 }
@@ -439,6 +440,7 @@ fn upload_waits_for_missing_peers_but_not_for_full_ones() {
                 nearest: Vec::new(),
                 answer,
                 zones: Vec::new(),
+                tiers: Vec::new(),
                 extra_positions: Default::default(),
             })))
         };

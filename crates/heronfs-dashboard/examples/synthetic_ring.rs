@@ -66,6 +66,7 @@ fn answer_request(request: &Request, status: &PeerStatus) -> Response {
                 nearest: Vec::new(),
                 answer,
                 zones: Vec::new(),
+                tiers: Vec::new(),
                 extra_positions: Default::default(),
             })
         }

@@ -342,6 +342,9 @@ pub struct Location {
     /// The peers with several positions among `responder`, `nearest` and the members of a swarm.
     #[serde(default)]
     pub extra_positions: ExtraPositions,
+    /// With a placement: each of its peers whose tier is not `SOMETIMES_OFF`, and that tier.
+    #[serde(default)]
+    pub tiers: Vec<(PeerId, crate::AvailabilityTier)>,
 }
 
 /// The result of a lookup. It can be incomplete or stale, and never proves absence.

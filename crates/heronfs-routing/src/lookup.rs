@@ -351,9 +351,9 @@ impl Lookup {
     }
 
     fn handle_location(&mut self, now: BootTime, location: Location) {
-        let Location { responder, nearest, answer, zones, extra_positions } = location;
+        let Location { responder, nearest, answer, zones, extra_positions, tiers } = location;
         self.add_extra_positions(extra_positions);
-        self.router.record_zones(zones);
+        self.router.record_placement(zones, tiers);
         self.has_reply = true;
         self.router.record_reply(now, responder.into());
         match self.subject.is_routed_by_index_peers() {

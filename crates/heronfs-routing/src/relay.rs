@@ -111,14 +111,15 @@ impl Procedure for Relay {
             return;
         }
         if let Ok(Response::Location(reply)) = result {
-            let Location { nearest, answer, zones, extra_positions, .. } = &mut self.location;
+            let Location { nearest, answer, zones, extra_positions, tiers, .. } =
+                &mut self.location;
             let nearest_count = nearest.len();
             nearest.extend(reply.nearest);
             extra_positions.merge(reply.extra_positions);
             nearest.sort_by_cached_key(|&it| (get_distance(self.subject, extra_positions, it), it));
             nearest.dedup();
             nearest.truncate(nearest_count);
-            *zones = reply.zones;
+            (*zones, *tiers) = (reply.zones, reply.tiers);
             *answer = reply.answer.filter(|answer| !answer.is_empty());
         }
         self.finish_if_settled(now);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use heronfs_proto::control::Target;
-use heronfs_proto::{BootTime, Contact, PeerId, RingKey};
+use heronfs_proto::{AvailabilityTier, BootTime, Contact, PeerId, RingKey};
 use parking_lot::{Mutex, MutexGuard};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -21,7 +21,7 @@ use crate::{CallId, PendingCall};
 const MAX_CONTACT_COUNT: usize = 256;
 /// The voter lists of this many groups are kept; the least recently updated is evicted.
 const MAX_GROUP_COUNT: usize = 256;
-/// The zones of this many peers are kept. At the bound all are forgotten; each placement has its own.
+/// The zones and tiers of this many peers are kept. At the bound all are forgotten; each placement has its own.
 const MAX_ZONE_COUNT: usize = 8192;
 /// A reply or a failure determines a contact's [`Health`] for this long.
 const HEALTH_LIFETIME: Duration = Duration::from_secs(20);
@@ -87,8 +87,9 @@ pub(crate) struct State {
     /// Whether a seed may relay the first index queries.
     pub(crate) relays_queries: bool,
     contacts: BTreeMap<PeerId, CachedContact>,
-    /// The zones of the peers in recent placements.
+    /// The zones and tiers of the peers in recent placements.
     zones: BTreeMap<PeerId, String>,
+    tiers: BTreeMap<PeerId, AvailabilityTier>,
     /// The connections of late calls.
     connections: BTreeMap<SocketAddr, ConnectionState>,
     /// A relay, and until when its last answer, if that was slow, explains its silence.
@@ -130,12 +131,23 @@ impl Router {
         self.lock_state().relays_queries = true;
     }
 
-    pub(crate) fn record_zones(&self, zones: Vec<(PeerId, String)>) {
-        let known_zones = &mut self.lock_state().zones;
-        if known_zones.len() + zones.len() > MAX_ZONE_COUNT {
-            known_zones.clear();
+    pub(crate) fn record_placement(
+        &self,
+        zones: Vec<(PeerId, String)>,
+        tiers: Vec<(PeerId, AvailabilityTier)>,
+    ) {
+        let mut state = self.lock_state();
+        if (state.zones.len() + zones.len()).max(state.tiers.len() + tiers.len()) > MAX_ZONE_COUNT {
+            (state.zones, state.tiers) = Default::default();
         }
-        known_zones.extend(zones);
+        state.zones.extend(zones);
+        state.tiers.extend(tiers);
+    }
+
+    /// Returns the tiers that placements have named for `peers`.
+    pub fn list_tiers(&self, peers: &[Contact]) -> BTreeMap<PeerId, AvailabilityTier> {
+        let tiers = &self.lock_state().tiers;
+        peers.iter().filter_map(|it| Some((it.peer_id, *tiers.get(&it.peer_id)?))).collect()
     }
 
     /// Returns the zones that placements have named for `peers`.

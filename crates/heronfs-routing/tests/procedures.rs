@@ -161,6 +161,7 @@ impl RingModel {
             nearest,
             answer,
             zones: Vec::new(),
+            tiers: Vec::new(),
             extra_positions: Default::default(),
         }
     }
@@ -539,6 +540,7 @@ fn answer_with_isolated_seed(ring: &RingModel, target: Target, request: &Request
         nearest: vec![responder],
         answer: Some(Answer::Peers(peers)),
         zones: Vec::new(),
+        tiers: Vec::new(),
         extra_positions: Default::default(),
     };
     (ROUND_TRIP, Ok(Response::Location(location)))

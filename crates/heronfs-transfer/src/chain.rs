@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use heronfs_proto::transfer::{Bypass, Contention, MAX_CHAIN_LENGTH, UploadFailure};
-use heronfs_proto::{BootTime, Contact, PeerId};
+use heronfs_proto::{AvailabilityTier, BootTime, Contact, PeerId};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -29,6 +29,8 @@ pub(crate) const MAX_REPLACEMENTS: usize = 16;
 /// A new chain moves only to a spare with at most this many other chains. Beyond that the swarm is
 /// saturated anyway, and the rank keeps the disks evenly filled.
 const MAX_SPARE_LOAD: usize = 1;
+/// As in a placement, the tiers of this many copies matter.
+const BEST_TIER_COPY_COUNT: usize = 4;
 
 /// The candidates for the holders of one segment. Clones share their replacements.
 #[derive(Clone, Debug)]
@@ -41,6 +43,7 @@ pub struct Chain {
     pub(crate) holder_replaced: Arc<Notify>,
     target_copies: usize,
     zones: Arc<BTreeMap<PeerId, String>>,
+    tiers: Arc<BTreeMap<PeerId, AvailabilityTier>>,
 }
 
 #[derive(Debug, Default)]
@@ -72,12 +75,23 @@ impl Chain {
             holder_replaced: Arc::default(),
             target_copies,
             zones: Arc::default(),
+            tiers: Arc::default(),
         }
     }
 
     /// Sets the zones of the candidates that have one, so that a spare keeps the spread over them.
     pub fn with_zones(self, zones: BTreeMap<PeerId, String>) -> Self {
         Self { zones: Arc::new(zones), ..self }
+    }
+
+    /// Sets the tiers of the candidates that have a known one, so that a parallel chain keeps its copies
+    /// on the peers that stay on.
+    pub fn with_tiers(self, tiers: BTreeMap<PeerId, AvailabilityTier>) -> Self {
+        Self { tiers: Arc::new(tiers), ..self }
+    }
+
+    fn get_tier(&self, peer: &Contact) -> AvailabilityTier {
+        self.tiers.get(&peer.peer_id).copied().unwrap_or(AvailabilityTier::SOMETIMES_OFF)
     }
 
     /// Counts the `holders` in the zone of `peer`, which is 0 if it has none.
@@ -183,7 +197,8 @@ impl Penalties {
     }
 
     /// Records the holders of `chain` in `loads`. Before its first chunk, it exchanges each holder that
-    /// other chains use for a spare with fewer, if that keeps the spread over zones and hosts.
+    /// other chains use for a spare with fewer, if that keeps the spread over zones and hosts,
+    /// and the copies on the best tiers.
     pub(crate) fn claim_holders(
         &self,
         now: BootTime,
@@ -202,10 +217,14 @@ impl Penalties {
                 (same_host.count(), chain.count_zone_copies(peer, others.clone()))
             };
             let max_load = loads.get_load(holder.peer_id).min(MAX_SPARE_LOAD + 1);
+            let tier = chain.get_tier(&holder);
+            let needs_tier = others.clone().filter(|it| chain.get_tier(it) <= tier).count()
+                < BEST_TIER_COPY_COUNT;
             let is_usable = |spare: &Contact| {
                 loads.get_load(spare.peer_id) < max_load
                     && count_copies(spare).0 <= count_copies(&holder).0
                     && count_copies(spare).1 <= count_copies(&holder).1
+                    && (!needs_tier || chain.get_tier(spare) <= tier)
                     && !self.is_penalized(now, spare.peer_id)
             };
             let spares = (holder_count..candidates.len())
@@ -262,7 +281,9 @@ impl Penalties {
         let spares = usable.filter(|(_, it)| {
             !is_excluded(it.peer_id) && !is_local(it) && loads.get_load(it.peer_id) <= max_load
         });
-        let spare = spares.min_by_key(|(_, it)| (count_copies(it), loads.get_load(it.peer_id)));
+        let spare = spares.min_by_key(|(_, it)| {
+            (count_copies(it), chain.get_tier(it), loads.get_load(it.peer_id))
+        });
         if let Some((spare_index, &spare)) = spare.filter(|(_, it)| count_copies(it) <= max_count) {
             tracing::debug!(%peer_id, spare_id = %spare.peer_id, ?contention, "replacing a contended holder");
             candidates[holder_index] = candidates.remove(spare_index);
@@ -495,6 +516,19 @@ pub(crate) mod tests {
         };
         let (mut loads, chains) = (HolderLoads::default(), [build_chain(), build_chain()]);
         assert_eq!(chains.each_ref().map(|chain| claim_ids(&mut loads, chain)), [[0, 1], [2, 1]]);
+    }
+
+    #[test]
+    fn parallel_chain_keeps_four_copies_on_the_best_tier() {
+        let build_chain = || {
+            let tiers = (0..5).map(|id| (PeerId(id), AvailabilityTier::ALWAYS_ON)).collect();
+            Chain::new((0..12).map(build_contact).collect(), 6).with_tiers(tiers)
+        };
+        let (mut loads, chains) = (HolderLoads::default(), [build_chain(), build_chain()]);
+        assert_eq!(
+            chains.each_ref().map(|chain| claim_ids(&mut loads, chain))[1],
+            [0, 1, 2, 3, 7, 6]
+        );
     }
 
     #[test]

@@ -9,11 +9,12 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use heronfs_transfer::PooledBuffer;
-use rustix::fs::{Mode, OFlags, fstatvfs};
+use rustix::fs::{Mode, OFlags, fstatfs};
 
 /// A file is freed when its last chunk has been read, usually before the kernel has written it.
 const FILE_BYTES: u64 = 64 << 20;
-/// All spools of a client take at most one in this many of the bytes that would otherwise be free.
+/// All spools of a client take at most one in this many of the bytes that would otherwise be free,
+/// and on tmpfs also of the memory of the host or the cgroup.
 const FREE_SPACE_DIVISOR: u64 = 8;
 
 /// Allocates space in files that have no name.
@@ -61,8 +62,12 @@ impl Spool {
         }
         let file = self.file.upgrade().filter(|_| self.file_bytes < FILE_BYTES);
         let file = file.or_else(|| self.create_file())?;
-        let free_bytes = fstatvfs(&file).ok().map(|status| status.f_bavail * status.f_frsize)?;
-        if total_bytes > (free_bytes + total_bytes) / FREE_SPACE_DIVISOR {
+        let status = fstatfs(&file).ok()?;
+        let mut usable_bytes = status.f_bavail * status.f_bsize as u64 + total_bytes;
+        if status.f_type == libc::TMPFS_MAGIC {
+            usable_bytes = usable_bytes.min(heronfs_memory::get_memory_limit());
+        }
+        if total_bytes > usable_bytes / FREE_SPACE_DIVISOR {
             return None;
         }
         let (offset, total_bytes) = (self.file_bytes, self.total_bytes.clone());
@@ -144,10 +149,10 @@ mod tests {
         let mut spool = create_spool();
         let chunk = spool.allocate_chunk(6, 10).unwrap();
         assert!(spool.allocate_chunk(5, 10).is_none());
-        let status = fstatvfs(&chunk.file).unwrap();
+        let status = fstatfs(&chunk.file).unwrap();
         drop(chunk);
         assert!(spool.file.upgrade().is_none() && spool.allocate_chunk(10, 10).is_some());
-        let half_free_bytes = (status.f_bavail * status.f_frsize / 2) as usize;
+        let half_free_bytes = (status.f_bavail * status.f_bsize as u64 / 2) as usize;
         assert!(spool.allocate_chunk(half_free_bytes, u64::MAX).is_none());
     }
 }

@@ -118,6 +118,7 @@ impl ChainCache {
         self.0.retain(|id, (cached, _)| *id != segment_id || Arc::ptr_eq(cached, candidates));
         let build_chain = || {
             let chain = Chain::new(candidates.to_vec(), client.parameters().target_copies);
+            let chain = chain.with_tiers(client.router().list_tiers(candidates));
             (candidates.clone(), chain.with_zones(client.router().list_zones(candidates)))
         };
         self.0.entry(segment_id).or_insert_with(build_chain).1.clone()

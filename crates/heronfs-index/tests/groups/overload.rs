@@ -127,6 +127,7 @@ impl LoadModel {
                     nearest: Vec::new(),
                     answer,
                     zones: Vec::new(),
+                    tiers: Vec::new(),
                     extra_positions: Default::default(),
                 };
                 self.cluster.replies.insert(token, Response::Location(location));

@@ -52,6 +52,7 @@ impl PeerCore {
             nearest: self.list_nearest_index_peers(key),
             answer: peers.map(Answer::Peers),
             zones: Vec::new(),
+            tiers: Vec::new(),
             extra_positions: Default::default(),
         }
     }

@@ -177,20 +177,22 @@ impl PeerCore {
                 (view.get_swarm(key).is_some() || !peers.is_empty()).then_some(Answer::Peers(peers))
             }
         };
-        let zones = match (subject, view.get_swarm(key)) {
-            (Subject::Placement(_), Some(swarm)) => (swarm.list_members())
-                .filter(|peer| !peer.zone.is_empty())
-                .map(|peer| (peer.peer_id(), peer.zone.clone()))
-                .collect(),
-            _ => Vec::new(),
-        };
+        let placement =
+            matches!(subject, Subject::Placement(_)).then(|| view.get_swarm(key)).flatten();
+        let list_placed = || placement.iter().flat_map(|swarm| swarm.list_members());
+        let zones = (list_placed().filter(|peer| !peer.zone.is_empty()))
+            .map(|peer| (peer.peer_id(), peer.zone.clone()))
+            .collect();
+        let tiers = (list_placed().map(|peer| (peer.peer_id(), peer.get_availability_tier())))
+            .filter(|(_, tier)| *tier != heronfs_proto::AvailabilityTier::SOMETIMES_OFF)
+            .collect();
         let nearest = view.list_nearest(key);
         let swarm = matches!(subject, Subject::Swarm(_)).then(|| view.get_swarm(key)).flatten();
         let peers = swarm.into_iter().flat_map(|swarm| swarm.list_members()).chain([view.local()]);
         let extra_positions =
             peers.map(|peer| peer.get_ring_contact()).chain(nearest.iter().copied()).collect();
         let nearest = nearest.into_iter().map(|peer| peer.contact).collect();
-        Location { responder: view.local().contact, nearest, answer, zones, extra_positions }
+        Location { responder: view.local().contact, nearest, answer, zones, extra_positions, tiers }
     }
 
     /// Copies that do not count are never moved, so a retirement cannot end with such a fault, or

@@ -187,6 +187,7 @@ fn storage_peer_queries_for_nobody_relays_no_reply_and_learns_no_name() {
                 nearest,
                 answer: None,
                 zones,
+                tiers: Vec::new(),
                 extra_positions,
             })
         }
