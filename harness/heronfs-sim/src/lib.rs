@@ -37,6 +37,7 @@ pub use lost_log_run::run_lost_log_seed;
 pub use peer::RetirementStart;
 pub use random_run::{
     RunReport, run_seed, run_seed_with_large_peers, run_seed_with_packs, run_seed_with_roles,
+    run_seed_with_stripes,
 };
 pub use roles::IndexPeerLoad;
 pub use simulation::{Counters, Simulation};

@@ -10,7 +10,7 @@ use clap::{Parser, Subcommand};
 use heronfs_check::figures::format_summary;
 use heronfs_sim::{
     RunReport, campus, run_lost_log_seed, run_seed, run_seed_with_large_peers, run_seed_with_packs,
-    run_seed_with_roles,
+    run_seed_with_roles, run_seed_with_stripes,
 };
 use parking_lot::Mutex;
 use tracing_subscriber::EnvFilter;
@@ -42,6 +42,9 @@ struct Arguments {
     /// Add storage peers, which cannot vote.
     #[arg(long, conflicts_with_all = ["lost_log", "packs"])]
     roles: bool,
+    /// Also write files of several segments, which are striped.
+    #[arg(long, conflicts_with_all = ["lost_log", "packs", "roles", "large_peers"])]
+    stripes: bool,
     /// Give some of 22 to 90 peers several ring positions, and change their number.
     #[arg(long, conflicts_with_all = ["lost_log", "packs", "roles"])]
     large_peers: bool,
@@ -90,6 +93,7 @@ fn run_random_seeds(arguments: &Arguments) -> ExitCode {
         (_, true) => run_seed_with_packs,
         _ if arguments.roles => run_seed_with_roles,
         _ if arguments.large_peers => run_seed_with_large_peers,
+        _ if arguments.stripes => run_seed_with_stripes,
         _ => run_seed,
     };
     let run_seeds = || {

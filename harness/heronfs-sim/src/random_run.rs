@@ -47,6 +47,8 @@ const REQUEST_HOLD_TIME: Duration = Duration::from_secs(5);
 const RECLAIM_TIMEOUT: Duration = Duration::from_secs(120);
 /// A retention that no run reaches, even with its clock steps.
 const LONG_RETENTION: Duration = Duration::from_secs(86_400);
+/// The share of the writes of [`run_seed_with_stripes`] that have several segments.
+const STRIPED_SHARE: f64 = 0.15;
 /// A quota that no run reaches. Uploads reserve their bytes under it.
 const QUOTA_BYTES: u64 = 1 << 50;
 /// The longest range that the workload reads, in blocks. From 64 on, a read uses every holder.
@@ -99,11 +101,17 @@ pub fn run_seed_with_large_peers(seed: u64) -> RunReport {
     run_random_cluster(seed, Variant::LargePeers)
 }
 
+/// Like [`run_seed`], but some files have several segments, which are striped and uploaded in parallel.
+pub fn run_seed_with_stripes(seed: u64) -> RunReport {
+    run_random_cluster(seed, Variant::Stripes)
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Variant {
     Plain,
     Packs,
     Roles,
+    Stripes,
     LargePeers,
 }
 
@@ -124,6 +132,7 @@ fn run_random_cluster(seed: u64, variant: Variant) -> RunReport {
             let (paths, is_stopped) = (paths.clone(), is_stopped.clone());
             simulation.start_operation(client, async move |mut io| {
                 io.packs_files = packs_files;
+                io.stripes_files = variant == Variant::Stripes;
                 run_workload(io, &paths, &is_stopped).await
             })
         })
@@ -310,6 +319,10 @@ async fn run_random_operation(
     let (path, chunk_count) =
         (&paths[random.random_range(0..SHARED_PATH_COUNT)], random.random_range(1..4));
     let chunk_count = if io.packs_files && random.random_bool(0.8) { 1 } else { chunk_count };
+    let chunk_count = match io.stripes_files && random.random_bool(STRIPED_SHARE) {
+        true => random.random_range(CHUNKS_PER_SEGMENT + 2..3 * CHUNKS_PER_SEGMENT),
+        false => chunk_count,
+    };
     match random.random_range(0..13) {
         0..3 => io.put(path, chunk_count).await.map(drop),
         3 => {

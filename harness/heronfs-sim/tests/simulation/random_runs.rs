@@ -52,3 +52,9 @@ fn random_runs_with_storage_peers_violate_nothing() {
 fn random_runs_with_large_peers_violate_nothing() {
     (0..2).for_each(|seed| _ = heronfs_sim::run_seed_with_large_peers(seed));
 }
+
+#[test]
+fn striped_files_and_their_edits_survive_random_faults() {
+    let reports = Vec::from_iter((0..3).map(heronfs_sim::run_seed_with_stripes));
+    assert!(reports.iter().any(|report| report.counters.shared_chunk_count > 64));
+}
