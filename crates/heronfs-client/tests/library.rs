@@ -47,6 +47,36 @@ async fn pieces_of_any_size_give_the_same_content_and_hash() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn concurrent_scans_with_holes_steps_back_and_a_pause_read_the_right_bytes() {
+    let cluster = EmbeddedCluster::start().await;
+    let (client, path) = (cluster.create_client(), parse_path("/data/file"));
+    let mut content = vec![0; (24 << 20) + 77];
+    blake3::Hasher::new().finalize_xof().fill(&mut content);
+    client.put(&path, &content[..], WriteOptions::default()).await.unwrap();
+    // Without a cache of its own, every byte comes from a stream.
+    client.expect_single_pass();
+    let file = client.open(&path, OpenOptions::default()).await.unwrap();
+    let scan_file = async |max_gap: usize, pause_offset: usize| {
+        let (file, mut offset) = (file.duplicate(), 0);
+        let check_range = async |start: usize, end: usize| {
+            let pieces = file.read_missing_pieces(start as u64..end as u64, start as u64).await;
+            let expected = content.get(start..end.min(content.len())).unwrap_or_default();
+            assert!(pieces.unwrap().concat() == expected, "wrong bytes in {start}..{end}");
+        };
+        while offset < content.len() {
+            let [middle, end] = [0, 300_000].map(|it| offset + it + rand::random_range(1..300_000));
+            tokio::join!(check_range(middle, end), check_range(offset, middle));
+            if (offset..end).contains(&pause_offset) {
+                // The stream closes meanwhile.
+                tokio::time::sleep(std::time::Duration::from_millis(3200)).await;
+            }
+            offset = end + rand::random_range(0..=max_gap) - rand::random_range(0..100_000);
+        }
+    };
+    tokio::join!(scan_file(0, 5 << 20), scan_file(100_000, usize::MAX), scan_file(1 << 20, 0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn items_of_a_batch_fail_independently_and_a_listing_spans_pages() {
     let cluster = EmbeddedCluster::start().await;
     let client = cluster.create_client();

@@ -153,13 +153,24 @@ impl File {
 
     /// Like [`Self::read_at`], but returns the bytes in pieces of at most 64 KiB, without a copy.
     pub async fn read_pieces_at(&self, offset: u64, length: usize) -> Result<Vec<Bytes>> {
+        self.read_missing_pieces(offset..offset.saturating_add(length as u64), 0).await
+    }
+
+    /// Like [`Self::read_pieces_at`], for a caller whose own cache may have the `cached_bytes` before
+    /// `range`. A scan that reads only what that cache has evicted then gets a read-ahead too.
+    pub async fn read_missing_pieces(
+        &self,
+        range: Range<u64>,
+        cached_bytes: u64,
+    ) -> Result<Vec<Bytes>> {
         self.check_current().await?;
-        let range = offset..offset.saturating_add(length as u64).min(self.entry().size);
+        let range = range.start..range.end.min(self.entry().size);
         if range.is_empty() {
             return Ok(Vec::new());
         }
         let read_all = async {
-            let run_read = self.read_ahead.lock().record_read(&self.version, range.clone());
+            let run_read =
+                self.read_ahead.lock().record_read(&self.version, range.clone(), cached_bytes);
             let pieces = run_read.as_ref().and_then(RunRead::get_pieces);
             if let Some(pieces) = pieces.or_else(|| self.version.get_cached_pieces(range.clone())) {
                 return Ok(pieces);

@@ -16,6 +16,17 @@ use super::run_stream::{RunRead, RunStream};
 /// The stream of a prefetch closes after this long, and with it the connections to its holders.
 const PREFETCH_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// A read that is not predicted waits about this long for a disk.
+const SEEK_TIME: Duration = Duration::from_millis(15);
+/// 10 Gbit/s, for a process that reads through its host's cache and so has measured no rate.
+const DEFAULT_LINK_RATE: u64 = 1_250_000_000;
+
+/// Returns the number of bytes that a stream delivers in [`SEEK_TIME`].
+fn estimate_seek_bytes(version: &PinnedVersion) -> u64 {
+    let link_rate = Some(version.client.exchange().get_link_rate()).filter(|&rate| rate > 0);
+    (link_rate.unwrap_or(DEFAULT_LINK_RATE) as f64 * SEEK_TIME.as_secs_f64()) as u64
+}
+
 /// The fetch of one range into the cache. Dropping it stops the fetch.
 pub(super) struct Prefetch {
     _task: AbortOnDropHandle<()>,
@@ -46,13 +57,17 @@ pub(super) struct ReadAhead {
 
 impl ReadAhead {
     /// Records a read of `range`, which is in the file and not empty. Returns it if a stream serves it.
+    /// The caller may have skipped the `cached_bytes` before it.
     pub fn record_read(
         &mut self,
         version: &Arc<PinnedVersion>,
         range: Range<u64>,
+        cached_bytes: u64,
     ) -> Option<RunRead> {
         let (size, mut window_end) = (version.entry.size, 0);
-        match self.pattern.record_read(range.clone()) {
+        let start =
+            self.pattern.find_scan_start(&range, cached_bytes, || estimate_seek_bytes(version));
+        match self.pattern.record_read(start..range.end) {
             Some(Prediction::Run(window)) if window.start < size => {
                 window_end = window.end.min(size)
             }
@@ -64,7 +79,7 @@ impl ReadAhead {
             }
             _ => {}
         }
-        let index = self.runs.iter().position(|run| run.is_near(range.start));
+        let index = self.runs.iter().position(|run| run.is_near(start));
         let run = match index.and_then(|index| self.runs.remove(index)) {
             Some(run) => run,
             None if window_end > 0 => RunStream::start(version),

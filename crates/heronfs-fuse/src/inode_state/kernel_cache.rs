@@ -158,6 +158,11 @@ impl KernelCache {
         true
     }
 
+    /// Returns how many of the bytes just before `offset` the kernel may have.
+    pub(crate) fn count_served_bytes_before(&self, offset: u64) -> u64 {
+        self.served_ranges.get(&offset.saturating_sub(1)).map_or(0, |range| offset - range.start)
+    }
+
     pub(crate) fn has_served_pages(&self) -> bool {
         !self.served_ranges.is_empty()
     }

@@ -138,7 +138,8 @@ async fn read_version(
     range: &Range<u64>,
 ) -> Result<Option<Vec<Bytes>>> {
     let reader = inode.lock_state().select_reader(handle_id, Some(file)).ok_or(Errno::EBADF)?;
-    match reader.read_pieces_at(range.start, (range.end - range.start) as usize).await {
+    let served_bytes = inode.lock_state().kernel_cache().count_served_bytes_before(range.start);
+    match reader.read_missing_pieces(range.clone(), served_bytes).await {
         Err(Error::Stale { .. }) => {
             inode.lock_state().select_reader(handle_id, None);
             Ok(None)
