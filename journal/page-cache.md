@@ -57,8 +57,10 @@ A grant moves an inode to the current version. Its holder needs pages, and a des
 So whenever the holder can read a page, the other descriptor can send it. For the same reason, a descriptor that has sent no request may have sent any page that was cached since its `open`.
 The holder fails, because a paused `less` and a `sendfile` loop look the same. A holder that opens the file again gets a new inode, and works.
 
-SQLite cannot open its database again, and reads the header at the `open`, without a lock. A descriptor counts as a connection if it has `O_NOFOLLOW`, its file is locked at
-SQLite's bytes, and it is not mapped. The case that refuted the rule of 0.2.0 has no such flag.
+SQLite cannot open its database again, and reads the header at the `open`, without a lock. A descriptor counts as a connection if it has `O_NOFOLLOW` without `O_NONBLOCK`, has
+called `read` once, over 500 ms ago, and its file has SQLite's header or locks. That excludes `tar`, `cp`, and the case that refuted the rule of 0.2.0.
+
+A descriptor that has taken a lock before is trusted to take one again. Otherwise no two processes of one mount could share a file with another host.
 
 ### What replaced the tracing
 
@@ -66,7 +68,7 @@ SQLite's bytes, and it is not mapped. The case that refuted the rule of 0.2.0 ha
 |---|---|---|
 | The destination of a read | No read pins it. | The rates below. |
 | `RWF_NOAPPEND` | An offset is refused if it is none of the lengths that the kernel can have, and the watchdog's `statx` shows another one. | An offset that equals such a former length is still appended. |
-| `ftruncate`, or the kernel's truncation after a failed direct write | The descriptor's flags in `/proc/TID/fdinfo`. | `ESTALE` for a direct descriptor, after another host's append. |
+| `ftruncate`, or the kernel's truncation after a failed direct write | Not distinguished. | `ESTALE` once, if it would remove an append of another host that the caller cannot know. |
 | `stat` from a listing | Removed. A name from a listing would make the kernel fail `mkdir` and `O_EXCL` by itself. | `ls -l`, below. |
 | POSIX or OFD lock | [Not distinguished](locks.md#without-the-callers-system-call). | Spurious errors, no loss. |
 | `rename` or another lookup of a moved directory | Not distinguished. | `ESTALE` for a listing just after such a rename. |

@@ -97,7 +97,7 @@ MUTATIONS = [
     ),
     Mutation(
         "lease",
-        "heronfs-client/src/read/lease.rs",
+        "heronfs-client/src/leases/version_lease.rs",
         r"now - self\.requested_at < LEASE_DURATION",
         "now >= self.requested_at",
         ("heronfs-sim", "heronfs-client"),

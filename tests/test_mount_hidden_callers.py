@@ -5,10 +5,33 @@ import subprocess
 
 import pytest
 
+import test_mount_conflicts
+import test_mount_lock_sqlite
+import test_mount_locks
 from local_cluster import pause_processes, wait_until
 from lock_helpers import LockProcess
 from mount_helpers import LEASE_BOUND_S, create_directory, wait_for_request
 from test_mount_open_files import RWF_NOAPPEND
+
+paths, processes = test_mount_locks.paths, test_mount_locks.processes
+# These also hold if `/proc` gives no answer about any caller.
+test_append_follows_a_rewrite = test_mount_conflicts.test_append_follows_a_rewrite_but_not_a_removal
+test_reader_of_moved_bytes_is_stale = (
+    test_mount_conflicts.test_reader_becomes_stale_only_if_relocated_bytes_were_read
+)
+test_mappings_are_consistent = test_mount_locks.test_mappings_are_consistent_under_a_lock
+test_outdated_reader_gets_no_page = (
+    test_mount_locks.test_reader_of_only_cached_pages_does_not_get_those_of_a_holder
+)
+test_truncation_waits_for_its_lock = (
+    test_mount_locks.test_truncation_before_a_lock_is_committed_only_at_its_release
+)
+test_sqlite_transactions_are_serial = (
+    test_mount_locks.test_sqlite_transactions_of_two_mounts_are_serial
+)
+test_sqlite_continues_beside_an_unused_connection = (
+    test_mount_lock_sqlite.test_sqlite_continues_beside_an_unused_connection
+)
 
 
 @pytest.fixture

@@ -413,3 +413,19 @@ def test_hdf5_writer_excludes_a_reader_on_another_mount(paths):
     subprocess.run(["flock", "--shared", paths[1], "true"], timeout=TIMEOUT_S, check=True)
     with h5py.File(paths[0]) as first, h5py.File(paths[1]) as second:
         assert first["value"][()] == second["value"][()] == 7
+
+
+@pytest.mark.xfail(strict=True, reason="a descriptor that has had a lock is expected to take one")
+def test_mapping_of_a_former_holder_does_not_follow_a_grant(paths, processes):
+    paths[0].write_bytes(b"a")
+    reader, descriptor = processes[0], processes[0].open_file(paths[0], os.O_RDONLY)
+    assert reader.run_call("wait_for_lock", descriptor, "flock", "SH") is None
+    assert reader.run_call("pread", descriptor, 1, 0) == b"a"
+    assert reader.run_call("set_lock", descriptor, "flock", "UN") is None
+    with open(paths[0], "rb") as file:
+        replace_under_lock(paths[1], b"b")
+        fcntl.flock(file, fcntl.LOCK_SH)
+        assert run_local_call("pread", file.fileno(), 1, 0) in (b"b", "ESTALE")
+        reader.start_call("read_mapped_byte", descriptor)
+        reader.stdin.close()
+        assert reader.wait(TIMEOUT_S) == -signal.SIGBUS
