@@ -128,6 +128,22 @@ pub fn mix_hash(value: u64) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Incarnation;
+    use crate::control::PeerMessage;
+    use crate::enrollment::MachineTerms;
+    use crate::ring::{PeerInfo, RingBody, RingMessage};
+
+    #[test]
+    fn neighbors_refuse_more_positions_than_the_certificate_permits() {
+        let is_permitted = |extra_position_count| {
+            let contact = Contact { peer_id: PeerId(1), address: ([127, 0, 0, 1], 1).into() };
+            let defaults = PeerInfo::new(contact, Incarnation(0));
+            let sender = PeerInfo { storage_only: true, extra_position_count, ..defaults }.into();
+            let terms = MachineTerms { max_ring_positions: 5, ..MachineTerms::default() };
+            PeerMessage::Ring(RingMessage { sender, body: RingBody::Probe }).is_permitted_by(&terms)
+        };
+        assert_eq!([0, 4, 5, u8::MAX].map(is_permitted), [true, true, false, false]);
+    }
 
     #[test]
     fn positions_are_fixed_by_the_id_and_limited_in_number() {

@@ -194,11 +194,14 @@ async fn check_next_files(
 #[cfg(test)]
 mod tests {
     use heronfs_exchange::{DiskClass, DiskJob};
+    use heronfs_proto::hash_tree::hash_blocks;
+    use heronfs_proto::{BlobId, VolumeId};
     use tokio::runtime::Builder;
     use tokio::sync::mpsc;
 
     use super::*;
     use crate::driver::data_plane::CoreCommand;
+    use crate::driver::disk_set::DiskSet;
 
     async fn wait_for_condition(commands: &mut mpsc::Receiver<CoreCommand>, has_failed: bool) {
         let is_expected = |command| matches!(command, Some(CoreCommand::Input(PeerInput::DiskChecked(cause))) if cause.is_some() == has_failed);
@@ -225,6 +228,41 @@ mod tests {
             () = check_reports => {}
             () = run_monitor(&plane, &plane.disk, interval, disk_timeout) => {}
         }
+    }
+
+    #[tokio::test]
+    async fn hung_disk_withdraws_only_its_own_chunks() {
+        let runtime = tokio::runtime::Handle::current();
+        let (_directory, mut plane, mut commands) = DataPlane::create_for_test(&runtime);
+        let (_other_directory, other, _) = DataPlane::create_for_test(&runtime);
+        plane.disks = DiskSet::new(vec![plane.disk.clone(), other.disk.clone()], Vec::new());
+        let blob_id = BlobId { volume_id: VolumeId(1), epoch: 0, sequence: 1 };
+        let [kept_id, lost_id] = [(&plane.disk, 0), (&other.disk, 1)].map(|(disk, index)| {
+            let (chunk_id, store) = (ChunkId { blob_id, index }, disk.store());
+            let hashes = hash_blocks(store.chunk_size(), index, b"x");
+            store.write_verified_chunk(chunk_id, &[b"x"], hashes).unwrap();
+            chunk_id
+        });
+        let _hung_operation = other.disk.running.start_operation();
+        let wait_for_loss = async {
+            loop {
+                match commands.recv().await {
+                    Some(CoreCommand::Input(PeerInput::ChunkLost(chunk_id))) => return chunk_id,
+                    Some(CoreCommand::Input(PeerInput::DiskChecked(cause))) => {
+                        assert_eq!(cause, None)
+                    }
+                    _ => {}
+                }
+            }
+        };
+        let [interval, disk_timeout] = [10, 100].map(Duration::from_millis);
+        tokio::select! {
+            result = timeout(Duration::from_secs(30), wait_for_loss) => assert_eq!(result, Ok(lost_id)),
+            () = run_monitor(&plane, &other.disk, interval, disk_timeout) => unreachable!(),
+        }
+        assert_eq!(plane.disks.get_inventory(), [(kept_id.segment_id(), kept_id.bit())].into());
+        let mut new_ids = (1..20).map(|index| ChunkId { blob_id, index });
+        assert!(new_ids.all(|chunk_id| plane.disks.select_disk(chunk_id).get_failure().is_none()));
     }
 
     /// With one thread the monitor's own checks hang too, and with two only the operation on a chunk.

@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 use std::fs;
 
-use crate::fixture::{TestCluster, generate_content, wait_until};
+use crate::fixture::{CHUNK_BYTES, TestCluster, generate_content, wait_until};
 
 const PEER_COUNT: usize = 28;
 /// The indexes of two peers that are no seeds.
 const SERVERS: [usize; 2] = [26, 27];
-const FILE_COUNT: usize = 60;
+const FILE_COUNT: usize = 30;
 
 fn count_positions(cluster: &TestCluster, peer_index: usize) -> u64 {
     cluster.get_status(peer_index)["position_count"].as_u64().unwrap()
@@ -39,13 +39,12 @@ fn servers_take_positions_keep_them_across_a_restart_and_count_once() {
     assert_eq!(count_positions(&cluster, 0), 1);
     let source = cluster.get_local_path("source");
     fs::create_dir(&source).unwrap();
-    let build_content = |index: usize| generate_content(&index.to_string(), 5000);
+    let build_content = |index: usize| generate_content(&index.to_string(), CHUNK_BYTES);
     for index in 0..FILE_COUNT {
         fs::write(source.join(index.to_string()), build_content(index)).unwrap();
     }
     cluster.run(&["put", "-r", source.to_str().unwrap(), "/data/tree"]).expect_success();
-    let chunk_count = cluster.list_holders().len();
-    cluster.wait_for_copies(chunk_count, 6..=6);
+    cluster.wait_for_copies(FILE_COUNT, 6..=6);
     let holders = BTreeSet::from_iter(cluster.list_holders().into_values().flatten());
     assert!(SERVERS.iter().all(|index| holders.contains(index)), "the holders are {holders:?}");
 
@@ -58,7 +57,7 @@ fn servers_take_positions_keep_them_across_a_restart_and_count_once() {
 }
 
 #[test]
-fn enrolled_server_stays_within_its_certificate_and_reports_the_limit() {
+fn enrolled_server_stays_within_its_certificate_and_keeps_its_chunks_with_a_new_one() {
     let cluster = TestCluster::start_with(PEER_COUNT, |options| {
         options.certificate_lifetime = Some(std::time::Duration::from_secs(3600))
     });
@@ -68,4 +67,29 @@ fn enrolled_server_stays_within_its_certificate_and_reports_the_limit() {
         warnings.contains("--max-ring-positions").then_some(()).ok_or(warnings)
     });
     assert_eq!(count_positions(&cluster, SERVERS[0]), 1);
+
+    let (server, content) = (&cluster.peers()[SERVERS[0]], generate_content("kept", CHUNK_BYTES));
+    let mut file_count = 0;
+    while server.list_chunks().unwrap().is_empty() {
+        cluster.put(&format!("/data/{file_count}"), &content);
+        file_count += 1;
+    }
+    let peer_id = cluster.get_status(SERVERS[0])["peer_id"].clone();
+    server.kill();
+    let directory = server.data_directory();
+    ["identity", "machine.pem"].iter().for_each(|it| fs::remove_file(directory.join(it)).unwrap());
+    let record =
+        cluster.run(&["credential", "token", "--json", "--max-ring-positions=4"]).expect_json();
+    let (token, directory) = (record["token"].as_str().unwrap(), directory.to_str().unwrap());
+    cluster
+        .run(&["enroll", "--name=server", "--data-dir", directory, "--token", token])
+        .expect_success();
+    server.start().unwrap();
+    assert_ne!(cluster.get_status(SERVERS[0])["peer_id"], peer_id);
+    assert!(cluster.get_status(SERVERS[0])["chunk_count"].as_u64() > Some(0));
+    wait_until(|| {
+        let neighbors = cluster.get_status(0)["neighbors"].take();
+        let has_server = neighbors.as_array().unwrap().iter().any(|it| it["position_count"] == 4);
+        has_server.then_some(()).ok_or(neighbors.to_string())
+    });
 }
