@@ -14,11 +14,11 @@ use super::cluster::Cluster;
 use super::idle::{measure_cpu_seconds, measure_loopback_bytes, report_distribution};
 use super::{Options, wait_until};
 
-/// Each file is one segment, which takes `SEGMENT_DISK_BYTES` on each holder.
+/// Each file is one chunk, which takes `FILE_DISK_BYTES` on each holder. 64 files share a segment, so
+/// a workstation has room for only 4 segments, which is harder to balance than a real disk.
 const FILE_BYTES: u32 = 7000;
-const SEGMENT_DISK_BYTES: u64 = 8192;
-/// Like 64 GiB of full segments at the default chunk size.
-const WORKSTATION_SEGMENT_COUNT: u64 = 256;
+const FILE_DISK_BYTES: u64 = 8192;
+const WORKSTATION_FILE_COUNT: u64 = 256;
 const FILES_PER_ROUND: usize = 400;
 const MAX_UNUSED_PERCENT: f64 = 25.0;
 /// The number of positions is final after this long.
@@ -47,7 +47,7 @@ impl Servers {
             cluster.kill_peers(&indexes);
             for (index, peer) in cluster.peers().iter().enumerate() {
                 let factor = if index + self.servers < options.peers { 1 } else { self.factor };
-                let capacity_bytes = factor * WORKSTATION_SEGMENT_COUNT * SEGMENT_DISK_BYTES;
+                let capacity_bytes = factor * WORKSTATION_FILE_COUNT * FILE_DISK_BYTES;
                 peer.add_arguments([format!("--capacity={capacity_bytes}")]);
             }
             cluster.restart_peers(&indexes)?;
@@ -68,7 +68,7 @@ impl Servers {
         let file_count = fill_cluster(cluster)?;
         report.add_figure("files_until_the_first_refusal", file_count as f64);
         for (name, bytes) in ["all_peers", "one_seed"].into_iter().zip(estimates) {
-            let predicted_count = (bytes / SEGMENT_DISK_BYTES) as f64;
+            let predicted_count = (bytes / FILE_DISK_BYTES) as f64;
             report.add_figure(&format!("files_predicted_from_{name}"), predicted_count);
         }
         let peers = cluster.list_live_peers();
