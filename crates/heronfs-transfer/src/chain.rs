@@ -207,6 +207,7 @@ impl Penalties {
         mut is_local: impl FnMut(&Contact) -> bool,
     ) {
         let mut state = chain.state.lock();
+        let has_replacements = !state.replacements.is_empty();
         let (is_new, candidates) = (state.claim.is_none(), &mut state.candidates);
         let holder_count = chain.target_copies.min(candidates.len());
         for holder_index in (0..holder_count).rev().filter(|_| is_new) {
@@ -232,6 +233,11 @@ impl Penalties {
             if let Some(index) = spares.min_by_key(|&it| loads.get_load(candidates[it].peer_id)) {
                 candidates.swap(holder_index, index);
             }
+        }
+        // A spare that replaces a failed holder should be idle too. The order stays while one is in use.
+        let (holders, spares) = candidates.split_at_mut(holder_count);
+        if !has_replacements && !holders.iter().any(|it| self.is_penalized(now, it.peer_id)) {
+            spares.sort_by_key(|it| loads.get_load(it.peer_id));
         }
         drop(state);
         let holders = self.select_holders(now, chain, 0, &[], is_local);
@@ -504,6 +510,20 @@ pub(crate) mod tests {
             let (now, penalties) = (BootTime::ZERO, Penalties::default());
             penalties.replace_holder(now, &chains[0], PeerId(0), contention, &loads, |_| false);
             assert_eq!(claim_ids(&mut loads, &chains[0]), expected);
+        }
+    }
+
+    #[test]
+    fn failed_holder_of_a_parallel_chain_is_replaced_by_an_idle_spare() {
+        let mut loads = HolderLoads::default();
+        let chains = [(); 2].map(|()| Chain::new((0..6).map(build_contact).collect(), 2));
+        chains.iter().chain(&chains).for_each(|chain| drop(claim_ids(&mut loads, chain)));
+        let (now, mut penalties) = (BootTime::ZERO, Penalties::default());
+        penalties.add_failure(now, PeerId(0), UploadFailure::Unreachable);
+        for _ in 0..2 {
+            penalties.claim_holders(now, &chains[0], &mut loads, |_| false);
+            let holders = penalties.select_holders(now, &chains[0], 0, &[], |_| false);
+            assert_eq!(holders, [1, 4].map(build_contact));
         }
     }
 

@@ -349,7 +349,8 @@ impl ChainMonitor {
     pub(crate) fn penalize_slow_disks(&mut self, now: BootTime, attempt: &Attempt) -> bool {
         let threshold = MIN_LAG.max(DISK_FACTOR * (attempt.last_event - attempt.start));
         // If the disks of most holders lag, other holders are unlikely to be faster.
-        let is_slow = now - attempt.last_event >= threshold
+        // A bypass loses the reports that the bypassed holder has not relayed.
+        let is_slow = now - attempt.last_event.max(self.last_bypass) >= threshold
             && attempt.find_open_hop().is_none()
             && attempt.list_stored().count() >= MIN_COPIES.into();
         for peer_id in attempt.list_pending().filter(|_| is_slow) {

@@ -104,22 +104,24 @@ impl StripePlanner {
             return None;
         }
         let last_index = known_count - 1;
-        let mut stored_index = last_index;
-        while !is_exact || content_index < last_index {
+        let stored_index = loop {
+            if is_exact && content_index == last_index {
+                break last_index;
+            }
             if self.next_segment_index == self.closed_count {
                 self.open_segments(known_count, is_exact);
             }
             let bit = self.round - self.start_rounds[self.next_segment_index as usize];
-            stored_index = self.next_segment_index * CHUNKS_PER_SEGMENT + bit;
+            let stored_index = self.next_segment_index * CHUNKS_PER_SEGMENT + bit;
             let is_available = stored_index < last_index || stored_index == content_index;
             if !is_available && !is_exact {
                 return None;
             }
             self.advance_turn();
             if is_available {
-                break;
+                break stored_index;
             }
-        }
+        };
         self.assigned_count += 1;
         Some(stored_index)
     }

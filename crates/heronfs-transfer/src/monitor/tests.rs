@@ -236,3 +236,12 @@ fn chain_through_a_holder_of_two_chains_gets_twice_the_time() {
     assert_eq!(writer.list_bypassed(5, &attempt), []);
     assert_eq!(writer.list_bypassed(6, &attempt), [2]);
 }
+
+#[test]
+fn disk_is_not_judged_just_after_a_bypass() {
+    let mut writer = Writer::new(4);
+    let attempt = writer.send_chunk(0, &[Stored, Stored, Stored, Received]);
+    writer.send_chunk(3, &[CopyState::Failed(UploadFailure::Unreachable)]);
+    assert!(!writer.monitor.penalize_slow_disks(get_time(6), &attempt));
+    assert!(writer.monitor.penalize_slow_disks(get_time(9), &attempt));
+}

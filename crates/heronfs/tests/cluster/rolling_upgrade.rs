@@ -24,6 +24,7 @@ const IDLE_FILE_COUNT: usize = 8;
 const FILL_END_DELAY: Duration = Duration::from_secs(4);
 /// Longer than the delay before any pull that an absence could start.
 const ABSENCE_DURATION: Duration = Duration::from_secs(4);
+const USAGE: i32 = 2;
 const UNAVAILABLE: i32 = 4;
 const DENIED: i32 = 6;
 
@@ -129,6 +130,18 @@ impl Fleet<'_> {
         assert!(entry["metadata"]["heronfs-moved"].is_string(), "{entry}");
     }
 
+    /// Writes a file of several segments, and returns it with the result of a read by `old`.
+    fn read_large_file(&self, old: &Path, new: &Path) -> (Vec<u8>, Finished) {
+        let (content, path) = (
+            generate_content("large", 200 * CHUNK_BYTES),
+            self.installed_program.with_file_name("large"),
+        );
+        std::fs::write(&path, &content).unwrap();
+        self.run(new, &format!("put {} /data/large", path.display()), &[]).expect_success();
+        assert!(self.run(new, "cat /data/large", &[]).expect_success() == content);
+        (content, self.run(old, "cat /data/large", &[]))
+    }
+
     /// If `is_imitation`, `new` has the additions of `tests/build_next_release.py`.
     fn run_upgrade(&self, old: &Path, new: &Path, is_imitation: bool) {
         let scrub_peer = |index: usize| {
@@ -151,6 +164,8 @@ impl Fleet<'_> {
             set_quota().expect_failure(DENIED, "heronfs upgrade finalize");
         } else {
             self.assert_rename_is_recorded(old, new, "before");
+            let (content, old_read) = self.read_large_file(old, new);
+            assert!(old_read.expect_success() == content);
         }
         self.restart_peers(old, 0..PEER_COUNT);
         let status = get_status();
@@ -164,6 +179,7 @@ impl Fleet<'_> {
         set_quota().expect_success();
         if !is_imitation {
             self.assert_rename_is_recorded(old, new, "after");
+            self.read_large_file(old, new).1.expect_failure(USAGE, "upgrade the client");
         }
         let volume = self.run(old, "volume list --json", &[]).expect_json();
         assert_eq!(volume["quota_bytes"], 1_000_000_000_000_u64);
