@@ -1,0 +1,92 @@
+# The read paths on a fast link
+
+**Problem.** At 10 and 25 Gbit/s the paths behind the scheduler were limits of their own. A cold read through the peer ran at 0.4 of the rate of a direct one,
+`get` at the rate of one `dd`, and the mount had a slowdown of 1.20 to 1.32 in `fast_night`, where `cat` had 1.02 to 1.07.
+
+Figures are measured with `testbed/benchmark-cpu` unless marked. "Loaded" means 1 GiB, medians of 3 alternating runs without LTO, and **4 cores for the client and all
+8 holders** of a Zen 5 guest at a load of 40 to 400. Rates are then bound by the sum of all CPU time, so compare the core-seconds per GB.
+
+## Roofline
+
+Core-seconds per GB from `perf`, loaded. On this guest, allocating and freeing a page costs more than copying it.
+
+| step | cost |
+|---|---|
+| A direct fetch: TCP 0.1, AES-GCM 0.11, BLAKE3 0.16, the rest 0.25 | 0.62 |
+| The client's own hash of each block from the peer | 0.16 |
+| Two copies through shared memory | 0.21 |
+| Admission: a write to the page cache of tmpfs | 0.6 |
+| The mount's page cache: 0.5 in the reader's own thread, 0.25 in the daemon | 0.75 |
+
+A cold mount through the peer therefore needs 1.75 without admission, against 2.8 of release 0.2.0, which had direct reads. The goal was half of that, 1.4.
+It is out of reach while the client verifies for itself and the mount uses the page cache. The reader's 0.5 also bounds one thread at 2 GB/s.
+
+## From the peer to its client
+
+| option | result |
+|---|---|
+| Records through the socket (0.2.0) | About 0.7 for both ends, mostly for the socket's pages. It remains for short streams, and for hits, which `sendfile` passes without a copy. |
+| `vmsplice` of the peer's buffers (not built) | One copy less. But a client can keep references to the pages, and so read what the peer later stores there for another user. |
+| Verify in shared memory without a copy (not built) | Saves 0.08. The peer could change a block after its verification. |
+| A fast client fetches its misses directly (not built) | Saves 0.4, and loses the host's one scheduler, its single fetch of a block, and the zone's caches. |
+| **A sealed `memfd` for each long stream** | Chosen. The most recently freed slot is reused first, so a stream touches only what it has in transit. Without a free slot, the socket carries the batch. |
+
+The peer's fetches also got up to 6 threads, which start at its first long read, and the client hashes every full batch on another core. The three were measured together:
+a cold `cat` went from 0.80 GB/s at 2.27 to 1.07 at 1.78 (loaded).
+
+Admission was already skipped at a full queue of 64 MiB, which kept its thread busy and left scattered blocks. It now pauses for 250 ms. It also stops while 1 GiB awaits the disk:
+at 10 Gbit/s a spinning disk would otherwise fill the kernel's limit of dirty pages, which throttles every writer of the host. Neither rule was measured alone.
+
+## The disk beside the link
+
+Release 0.2.0 let the plan wait for the disk, by a lead that grew at twice the link's rate. That paces a deep read-ahead, stalls a stream for up to 300 ms, and gave
+every run to the disk while the link's rate was unknown. A late disk cost a timeout of 750 ms and a new connection.
+
+| option | result |
+|---|---|
+| The disk as a source of the scheduler (not built) | The peer would copy and hash every hit, and a fast disk would compete with requests that are already sent. |
+| Plan by the arrival time, and take a run back only at 1.5 times that time | Simulated: a disk that became 64 times slower made a read take 1.95 times the link's time, because it kept too large a share. |
+| **One rule for the plan and again before each read** | Chosen. A run that fails it, or whose read overruns, becomes a short stream of its own. |
+
+With disks of 15 MiB/s and a link of 1 Gbit/s, three rereads of 512 MiB by `cat` had slowdowns of 0.97 to 1.05, and the first read 1.08 (testbed, loaded).
+
+## The mount
+
+The guess was the kernel's read-ahead of 128 KiB. The cause was the daemon's. It fetched into a cache of 144 MiB and at most 8 MiB ahead through the peer, and a read that found
+its blocks missing opened a stream of its own. On a full link every read does, so each block crossed the socket twice, and the scheduler never saw a consumer that waits.
+
+A run is now one consuming stream. Loaded, a cold read through the peer took 4.55 core-seconds per GB at first, 2.79 with the shared memory, and 2.28 with this; 0.2.0 took 2.7 to 2.9.
+
+- **Growth.** A factor of 4 needs five rounds from 128 KiB to 400 MiB, each with a disk read. The factor now grows with the run. From the start of a file, 1 MiB permits 16 MiB
+  and 4 MiB permit 256. A job that stops there wastes that much, up to the scheduler's memory; before, it was 4 and 16. Elsewhere the factor rises only after 4 MiB.
+- **Holes.** Rereads took 2.1 and 4.7 times the link's time although nearly everything was in memory. The wrong guess was the busy poll's `sched_yield`. The kernel had evicted
+  scattered idle pages, each of which became a random read of the cache's disk. Four ascending holes in pages that were served before now continue a run; the same rereads took 0.08 to 0.68.
+  Two jobs that overtake each other on one file make the same pattern.
+- **Polling** after a page read gained nothing, because the kernel reads ahead. From the host's cache with 128 KiB reads: 0.98 GB/s at 2.10 with it, 1.00 at 2.06 without its yield, and 1.05 at 1.74 without it (loaded).
+- **Not built.** Only root can raise the kernel's read-ahead. `FUSE_NOTIFY_STORE` could fill pages on other cores, but it raises the length and overwrites modified pages.
+
+## `get` and pipes
+
+A C program on 4 cores, GB/s and core-seconds per GB of the writer alone:
+
+| 1 GiB, with `fsync` | rate | CPU |
+|---|---|---|
+| tmpfs: `pwrite` by 1 thread; by 3 | 1.4-1.7; 1.6 | 0.6-0.7; 1.4 |
+| tmpfs: a mapping for each MiB, 3 threads | 1.35 | 1.5 |
+| tmpfs: **one mapping, populated for each batch, 4 threads** | 2.6-2.7 | 1.4 |
+| ext4: `pwrite` | 0.4-0.65 | 1.4-2.2 |
+| ext4: **with `sync_file_range` behind it**; by 4 threads | 2.7-3.8; 2.3-3.4 | 0.3; 1.0 |
+| ext4: `O_DIRECT`, which leaves no page cache for the job | 3.2-4.3 | 0.04 |
+
+Writers of one file spin on its inode's lock. So `get` has one, and on tmpfs a mapping takes the batches that find it busy. An unstriped file is read as up to 8 streams.
+
+| 2 GiB into a pipe | rate | CPU |
+|---|---|---|
+| `write` | 1.6-2.1 | 0.3 |
+| A second pipe and `splice` | 3.2-3.75 | 0.3 |
+| **`vmsplice` of a new huge page** | 7.6 | 0.09 |
+| The same without huge pages | 1.4-1.7 | 0.55 |
+
+Loaded, `get` went from 0.94 GB/s at 1.48 to 1.17 at 1.72, and `cat` into a pipe from 1.32 at 1.33 to 1.47 at 1.02.
+
+An S3 GET was not changed. Its profile is that of `cat` and one more TCP connection, 1.3 in all, without a copy of its own.
