@@ -614,10 +614,9 @@ fn write_needs_no_repair_if_a_holder_stalls_and_a_skipped_one_is_healthy() {
     let outcome =
         driver.run_procedure(check, |_, target, request| match (target.address.port(), request) {
             (12, _) | (_, Request::RelayComparison(..)) => None,
-            (port, Request::CompareCopies(digests)) => {
+            (port, Request::CompareCopies(_)) => {
                 let held = bitmaps.get(&port).copied().unwrap_or(0);
-                let digest = hashes.compute_digest(held & digests[0].1.chunks);
-                Some(Ok(Response::ComparedCopies(vec![(held, digest)])))
+                Some(Ok(Response::ComparedCopies(vec![(held, hashes.compute_digest(held))])))
             }
             _ => answer_call(target, request),
         });
@@ -633,10 +632,8 @@ fn holder_counts_only_with_the_expected_content_unless_its_release_cannot_compar
     // Holders 10 and 11 have the content, and the marker is that of all other peers.
     for (other_marker, is_confirmed) in [(Some(1), true), (Some(2), false), (None, true)] {
         let holders = list_contacts(10..16).into_iter().collect();
-        let copies = [(
-            segment_id,
-            SegmentCopies { chunks: 0b11, holders, hashes: build_hashes(1), ..Default::default() },
-        )];
+        let copies =
+            [(segment_id, SegmentCopies { chunks: 0b11, holders, hashes: build_hashes(1) })];
         let mut driver = ScriptedDriver::default();
         let check =
             CopyCheck::new(driver.now, &create_router(), copies.into(), driver.now + TIMEOUT);
@@ -656,29 +653,4 @@ fn holder_counts_only_with_the_expected_content_unless_its_release_cannot_compar
         });
         assert_eq!(outcome.is_ok(), is_confirmed, "{other_marker:?}: {outcome:?}");
     }
-}
-
-#[test]
-fn holder_compares_only_the_last_of_the_chunks_that_it_verified_in_the_upload() {
-    let segment_id = SegmentId { blob_id: BLOB_ID, index: 0 };
-    let hashes: heronfs_proto::SegmentHashes =
-        segment_id.list_chunks(0b1111).map(|chunk_id| (chunk_id, Hash([1; 32]))).collect();
-    let verified_chunks = [(10, 0b1111), (11, 0b0011)];
-    let copies = SegmentCopies {
-        chunks: 0b1111,
-        holders: list_contacts(10..13).into_iter().collect(),
-        hashes: hashes.clone(),
-        verified_chunks: verified_chunks.map(|(port, it)| (build_contact(port).peer_id, it)).into(),
-    };
-    let (mut driver, mut compared) = (ScriptedDriver::default(), BTreeMap::new());
-    let copies = [(segment_id, copies)].into();
-    let check = CopyCheck::new(driver.now, &create_router(), copies, driver.now + TIMEOUT);
-    let outcome = driver.run_procedure(check, |_, target, request| {
-        let Request::CompareCopies(digests) = request else { return None };
-        compared.insert(target.address.port(), digests[0].1.chunks);
-        let digest = hashes.compute_digest(digests[0].1.chunks);
-        Some(Ok(Response::ComparedCopies(vec![(0b1111, digest)])))
-    });
-    outcome.unwrap();
-    assert_eq!(compared, [(10, 0b1000), (11, 0b1110), (12, 0b1111)].into());
 }

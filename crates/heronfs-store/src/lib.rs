@@ -19,6 +19,7 @@ mod inventory;
 mod layout;
 mod metadata_log;
 mod reader;
+mod recent_hashes;
 mod store;
 mod writer;
 

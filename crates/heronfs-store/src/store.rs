@@ -25,6 +25,7 @@ use crate::layout::{
     format_chunk_name, format_marker_name, scan_chunk_directory,
 };
 use crate::metadata_log::MetadataLog;
+use crate::recent_hashes::RecentHashes;
 use crate::{ChunkFile, StoreError};
 
 /// Chunks leave this much of the file system free (a twentieth of a smaller one), so that the
@@ -69,6 +70,7 @@ struct Shared {
     inventory: Mutex<Inventory>,
     /// Held while an inventory entry and its file change together.
     mutation_lock: Mutex<()>,
+    recent_hashes: Mutex<RecentHashes>,
     used_bytes: AtomicU64,
     reserve_bytes: AtomicU64,
     evictable_bytes: AtomicU64,
@@ -143,6 +145,7 @@ impl Store {
             used_bytes: AtomicU64::new(used_bytes),
             inventory: Mutex::new(inventory),
             mutation_lock: Mutex::new(()),
+            recent_hashes: Mutex::default(),
             reserve_bytes: AtomicU64::new(0),
             evictable_bytes: AtomicU64::new(0),
             next_partial_number: AtomicU64::new(0),
@@ -215,6 +218,10 @@ impl Store {
     pub fn open_chunk(&self, chunk_id: ChunkId) -> Result<ChunkFile, StoreError> {
         let length = self.get_chunk_length(chunk_id).ok_or(StoreError::NotFound(chunk_id))?;
         ChunkFile::open(self.get_chunk_path(chunk_id, length), chunk_id, length)
+    }
+
+    pub(crate) fn lock_recent_hashes(&self) -> parking_lot::MutexGuard<'_, RecentHashes> {
+        self.0.recent_hashes.lock()
     }
 
     /// Re-hashes a chunk from the disk. A corrupt chunk stays until the caller deletes it.

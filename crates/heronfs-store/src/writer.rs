@@ -76,6 +76,9 @@ impl Store {
         fs::rename(&partial.path, self.get_chunk_path(chunk_id, length))
             .with_context("rename", &partial.path)?;
         partial.is_renamed = true;
+        if let Ok(metadata) = file.metadata() {
+            self.lock_recent_hashes().insert_hash(chunk_id, chunk_hash, &metadata);
+        }
         self.publish_chunk(chunk_id, length)
     }
 

@@ -234,10 +234,7 @@ impl BlobUpload {
             Ok(holders) => {
                 let copies = self.copies.entry(chunk_id.segment_id()).or_default();
                 copies.chunks |= chunk_id.bit();
-                for holder in holders {
-                    *copies.verified_chunks.entry(holder.peer_id).or_default() |= chunk_id.bit();
-                    copies.holders.insert(holder);
-                }
+                copies.holders.extend(holders);
                 self.unstored_chunk_count -= 1;
                 (self.last_error, self.full_since) = (None, None);
                 self.progress_at = now;

@@ -39,30 +39,6 @@ pub struct SegmentCopies {
     pub holders: BTreeSet<Contact>,
     /// A holder counts only if it has the same content in those of these chunks that it stores.
     pub hashes: SegmentHashes,
-    /// The chunks that each holder has verified against their hashes in this upload.
-    pub verified_chunks: BTreeMap<PeerId, ChunkBitmap>,
-}
-
-impl SegmentCopies {
-    /// Adds the chunks, holders and hashes of `other`.
-    pub fn merge(&mut self, other: &Self) {
-        self.chunks |= other.chunks;
-        self.holders.extend(&other.holders);
-        self.hashes.merge(&other.hashes);
-        for (&peer_id, chunks) in &other.verified_chunks {
-            *self.verified_chunks.entry(peer_id).or_default() |= chunks;
-        }
-    }
-
-    /// Returns the hashes to compare at the holder `peer_id`. Each can cost it a seek, within the 2 s
-    /// of a confirmation. So of the chunks that it has just verified, only the last is compared.
-    fn select_hashes(&self, peer_id: PeerId) -> SegmentHashes {
-        let verified_chunks = self.verified_chunks.get(&peer_id).copied().unwrap_or(0);
-        let last_chunk = verified_chunks.checked_ilog2().map_or(0, |index| 1 << index);
-        let mut hashes = self.hashes.clone();
-        hashes.retain_chunks(!verified_chunks | last_chunk);
-        hashes
-    }
 }
 
 /// The chunks to confirm, by segment.
@@ -214,7 +190,7 @@ impl CopyCheck {
         }
         questions.retain(|&holder, _| !self.questions.contains_key(&holder.into()));
         for (holder, segment_ids) in questions {
-            let request = match self.list_digests(holder, holder.peer_id, &segment_ids) {
+            let request = match self.list_digests(holder, &segment_ids) {
                 Some(digests) => Request::CompareCopies(digests),
                 None => Request::ConfirmCopies(segment_ids.clone()),
             };
@@ -224,15 +200,13 @@ impl CopyCheck {
         }
     }
 
-    /// Returns the digests to expect of `holder_id`, unless no hash is known or `receiver` cannot compare them.
+    /// Returns the expected digests, unless no hash is known or `receiver` cannot compare them.
     fn list_digests(
         &self,
         receiver: Contact,
-        holder_id: PeerId,
         segment_ids: &[SegmentId],
     ) -> Option<Vec<(SegmentId, SegmentDigest)>> {
-        let compute_digest =
-            |id| self.segments[id].select_hashes(holder_id).compute_digest(ChunkBitmap::MAX);
+        let compute_digest = |id| self.segments[id].hashes.compute_digest(ChunkBitmap::MAX);
         let digests = Vec::from_iter(segment_ids.iter().map(|id| (*id, compute_digest(id))));
         let has_hashes = digests.iter().any(|(_, digest)| digest.chunks != 0);
         (has_hashes && !self.old_peers.contains(&receiver.into())).then_some(digests)
@@ -254,7 +228,7 @@ impl CopyCheck {
             let batch = self.segments.iter().take(self.batch_length);
             let segment_ids: Vec<_> =
                 batch.filter(|(_, it)| it.holders.contains(&holder)).map(|(&id, _)| id).collect();
-            let request = match self.list_digests(relay, holder.peer_id, &segment_ids) {
+            let request = match self.list_digests(relay, &segment_ids) {
                 Some(digests) => Request::RelayComparison(holder.peer_id, digests),
                 None => Request::RelayConfirmation(holder.peer_id, segment_ids.clone()),
             };
@@ -371,9 +345,7 @@ impl Procedure for CopyCheck {
             self.ask_holders(now);
             return self.run_due_work(now);
         }
-        let select_hashes = |id| Some(self.segments.get(id)?.select_hashes(holder_id));
-        let hashes = Vec::from_iter(segment_ids.iter().map(select_hashes));
-        let get_hashes = |index: usize| hashes.get(index)?.as_ref();
+        let get_hashes = |index| Some(&self.segments.get(segment_ids.get(index)?)?.hashes);
         let bitmaps = match result.ok().and_then(|it| select_equal_copies(it, get_hashes)) {
             Some(bitmaps) if bitmaps.len() == segment_ids.len() => {
                 // The holder is now connected, so the lookups of nearby keys can start at it.

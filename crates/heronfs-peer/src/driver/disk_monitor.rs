@@ -75,7 +75,9 @@ fn check_copy(
     match check_file(disk, chunk_id) {
         VerifyOutcome::Intact => {
             let _running = disk.running.start_operation();
-            is_compared.then(|| read_chunk_hash(disk.store(), chunk_id)).transpose()
+            let read_hash = || read_chunk_hash(disk.store(), chunk_id);
+            let get_hash = || disk.store().find_recent_hash(chunk_id).map_or_else(read_hash, Ok);
+            is_compared.then(get_hash).transpose()
         }
         outcome => Err(outcome),
     }
