@@ -20,7 +20,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::block::{Block, BlockId, DeliveredBlock};
 use crate::reply_queue::ReplyQueue;
-use crate::scheduler::{Extent, Output, Scheduler, SourceId, StreamId};
+use crate::scheduler::{Extent, MAX_WINDOW_BLOCKS, Output, Scheduler, SourceId, StreamId};
 use crate::server::Backend;
 use crate::sharing::{SharingBackend, start_sharing};
 use crate::source_connection::{SourceReply, run_source_connection};
@@ -339,7 +339,13 @@ async fn run_timer(exchange: Weak<SharedExchange>, wakeup: Arc<Notify>) {
     while let Some(shared) = exchange.upgrade() {
         let is_due = |deadline: &mut BootTime| *deadline <= BootTime::now();
         if shared.state.lock().timer_deadline.take_if(is_due).is_some() {
-            shared.update_scheduler(Scheduler::handle_timeout);
+            let has_ended_deep_reads = shared.update_scheduler(|scheduler, now| {
+                scheduler.handle_timeout(now);
+                scheduler.poll_timeout().is_none() && scheduler.get_horizon() > MAX_WINDOW_BLOCKS
+            });
+            if has_ended_deep_reads {
+                release_free_buffers();
+            }
         }
         let deadline = shared.state.lock().timer_deadline;
         drop(shared);

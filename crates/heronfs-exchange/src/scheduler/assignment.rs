@@ -129,7 +129,10 @@ impl Scheduler {
             let fetch = &self.streams[&ranking.stream_id].fetches[fetch_index];
             let (blob_id, blob, source) =
                 (fetch.blob_id, &self.blobs[&fetch.blob_id], &self.sources[&source_id]);
-            let max_count = if source.is_holder() { limits.holder_count } else { usize::MAX };
+            let max_count = match source.is_holder() {
+                true => limits.get_holder_limit(blob.reader_ids.len()),
+                false => usize::MAX,
+            };
             let free_count =
                 source.count_free_slots(now).min(max_count.saturating_sub(source.requests.len()));
             let available = &blob.links[&source_id].available;
@@ -209,7 +212,17 @@ impl Scheduler {
         source: &Source,
         zone_cost: f64,
     ) -> Option<f64> {
-        let factor = if source.is_local { LOCAL_SOURCE_FACTOR } else { 1.0 };
+        let holder_seconds = self.window.holders.get_block_seconds();
+        let factor = if source.is_local {
+            LOCAL_SOURCE_FACTOR
+        } else if !source.is_holder()
+            && (f64::EPSILON..holder_seconds).contains(&source.block_seconds)
+        {
+            // A reader with a faster uplink than the holders' needs a longer queue to use it.
+            (source.block_seconds / holder_seconds).powi(2)
+        } else {
+            1.0
+        };
         (source.count_free_slots(now) > 0).then(|| source.estimate_cost(now, zone_cost) * factor)
     }
 

@@ -6,13 +6,14 @@
 //! the link. It is due earlier if its segment's holders need the time for the blocks after it. A segment
 //! with few holders is therefore fetched long before its turn, and one with enough of them is not.
 
-use heronfs_proto::BootTime;
+use heronfs_proto::{BootTime, CHUNKS_PER_SEGMENT};
 
 use super::Scheduler;
 use super::blob::Segment;
 use super::budget::MIN_DEEP_HOLDERS;
 use super::fetch::Fetch;
 use super::stream::Stream;
+use crate::block_set::iter_indexes;
 
 /// A block is due when this fraction of the stream's memory has arrived after its position.
 const MEMORY_FRACTION: f64 = 0.75;
@@ -20,8 +21,9 @@ const MEMORY_FRACTION: f64 = 0.75;
 /// late, so that little of the memory is used.
 const ORDER_DELAY_FACTOR: f64 = 1.5;
 /// Holders idle between loads, and one can fail, so a segment is given this multiple of their time.
-const SEGMENT_TIME_FACTOR: f64 = 1.25;
-/// The bounds on the consumer's time for a block, relative to the link's, and its value until measured.
+const SEGMENT_TIME_FACTOR: f64 = 1.5;
+/// The bounds on the consumer's time for a block, relative to the link's. Only a fast link
+/// needs less than the highest, to keep several segments in progress until the end.
 const CONSUMER_RATIOS: (f64, f64) = (0.1, 0.4);
 /// A source is expected to carry at most this share of the link.
 const MAX_SOURCE_SHARE: f64 = 0.5;
@@ -107,8 +109,8 @@ impl Scheduler {
     pub(super) fn get_deadlines(&self, stream: &Stream) -> Deadlines {
         let block_seconds = self.get_stream_block_seconds();
         let (min_ratio, max_ratio) = CONSUMER_RATIOS;
-        let consumer_ratio =
-            stream.get_consume_seconds().map_or(max_ratio, |it| it / block_seconds);
+        let consumer_ratio = (stream.get_consume_seconds().filter(|_| self.window.is_fast()))
+            .map_or(max_ratio, |it| it / block_seconds);
         let memory_count = self.get_memory_count(stream) as f64;
         let chunk_block_count = self.chunk_size.block_count();
         let load_count = f64::from(self.count_load_blocks(chunk_block_count));
@@ -140,27 +142,35 @@ impl Scheduler {
         deadlines.align_clock(self.window_request_count, first_deadline, max_lead)
     }
 
-    /// Returns the time for one block of the segment of `fetch` if all its responsive holders send.
+    /// Returns the average time for a missing block of `fetch` if all its responsive holders send.
     pub(super) fn estimate_segment_block_seconds(&self, now: BootTime, fetch: &Fetch) -> f64 {
         let typical_seconds = self.window.holders.get_block_seconds();
         let segment = self.get_segment(fetch);
         if typical_seconds == 0.0 || segment.holders.is_empty() {
             return 0.0;
         }
-        let sources = segment.holder_ids.iter().filter_map(|id| self.sources.get(id));
-        let connect_delay = self.window.get_overdue_age();
-        let rate: f64 = (sources.filter(|source| source.is_responsive(now, connect_delay)))
-            .map(|source| {
-                let chunk_seconds = f64::from(source.status.unwrap_or_default().chunk_micros) / 1e6;
-                let disk_seconds = chunk_seconds / f64::from(self.chunk_size.block_count());
-                self.window
-                    .holders
-                    .get_source_seconds(now, &source.send_rate)
-                    .max(typical_seconds)
-                    .max(disk_seconds)
-                    .recip()
-            })
-            .sum();
-        if rate > 0.0 { rate.recip() } else { typical_seconds }
+        let max_delay = self.window.get_overdue_age();
+        let mut rates = [0.0; CHUNKS_PER_SEGMENT as usize];
+        for holder in &segment.holders {
+            let source = self.source_ids.get(&holder.contact.into()).map(|id| &self.sources[id]);
+            let Some(source) = source.filter(|it| it.is_responsive(now, max_delay)) else {
+                continue;
+            };
+            // Half of the disk's queue, beyond one chunk, is assumed to be the lasting work of others.
+            let chunk_seconds = (source.get_disk_delay().as_secs_f64() / 2.0)
+                .max(f64::from(source.status.unwrap_or_default().chunk_micros) / 1e6);
+            let seconds = (source.estimate_send_seconds(now, &self.window).max(typical_seconds))
+                .max(chunk_seconds / f64::from(self.chunk_size.block_count()));
+            iter_indexes([(0, holder.held)].into_iter())
+                .for_each(|bit| rates[bit as usize] += seconds.recip());
+        }
+        let (count, seconds) = fetch.iter_missing_chunks(self.chunk_size).fold(
+            (0.0f64, 0.0),
+            |(count, seconds), index| {
+                let rate: f64 = rates[(index % CHUNKS_PER_SEGMENT) as usize];
+                (count + 1.0, seconds + if rate > 0.0 { rate.recip() } else { typical_seconds })
+            },
+        );
+        seconds / count.max(1.0)
     }
 }

@@ -117,6 +117,12 @@ impl Fetch {
         self.find_first_needed_index().or_else(|| Some(self.find_unadmitted_blocks()?.start))
     }
 
+    /// Returns the indexes of the chunks from the first that has not arrived.
+    pub fn iter_missing_chunks(&self, chunk_size: ChunkSize) -> impl Iterator<Item = u32> {
+        let start = self.find_piece_index(self.find_first_missing_index().unwrap_or(u32::MAX));
+        self.pieces.range(start..).map(move |piece| piece.blocks.start / chunk_size.block_count())
+    }
+
     /// Returns the blocks of the first piece that are not yet admitted.
     pub fn find_unadmitted_blocks(&self) -> Option<Range<u32>> {
         let Piece { blocks, .. } = self.pieces.get(self.find_piece_index(self.limit))?;

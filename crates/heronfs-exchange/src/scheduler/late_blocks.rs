@@ -12,7 +12,8 @@ use heronfs_proto::{BlobId, BootTime};
 
 use super::Scheduler;
 use super::blob::{Blob, Load};
-use super::loads::{DISK_TIME_WEIGHT, MIN_SHARING_READERS};
+use super::holder_choice::MIN_SHARING_READERS;
+use super::loads::MAX_PIPELINED_BLOCKS;
 use super::source::SourceId;
 use crate::block::BlockId;
 use crate::block_set::{BlockSet, iter_indexes};
@@ -57,8 +58,7 @@ impl Scheduler {
     /// block has slack.
     pub(super) fn repeat_late_requests(&mut self, now: BootTime, is_link_idle: bool) {
         let request_limit = self.window.block_count() + usize::from(!is_link_idle);
-        let min_age =
-            self.window.typical_latency() * 3 / 2 + Duration::from_secs_f64(MARGIN_SECONDS);
+        let min_age = self.window.get_late_age() + Duration::from_secs_f64(MARGIN_SECONDS);
         let mut candidates = Vec::new();
         for (&source_id, source) in self.sources.iter().filter(|(_, it)| !it.requests.is_empty()) {
             let live = source.requests.iter().enumerate().filter(|(_, it)| !it.is_superseded);
@@ -160,19 +160,31 @@ impl Scheduler {
             let Some(index) = iter_indexes(unvisited.iter_words()).next() else { return };
             let blob = &self.blobs[&blob_id];
             let loads = blob.loads.iter().filter(|load| load.blocks.contains(&index));
-            let blocks = index..loads.clone().map(|it| it.blocks.end).min().unwrap_or(index + 1);
+            let bounds = blob.loads.iter().flat_map(|load| [load.blocks.start, load.blocks.end]);
+            let mut blocks =
+                index..bounds.filter(|&bound| bound > index).min().unwrap_or(index + 1);
             unvisited.set_range(blocks.clone(), false);
+            let is_sending = |load: &Load| {
+                load.is_loaded
+                    && self.sources[&load.source_id]
+                        .is_responsive(now, self.window.get_overdue_age())
+            };
+            let is_only_slow = loads.clone().any(is_sending);
             let expected_seconds = loads
                 .map(|load| self.estimate_load_seconds(now, blob, load, &needed, &blocks))
                 .fold(f64::INFINITY, f64::min);
             let slack_seconds = self.get_slack_seconds(BlockId { blob_id, index });
+            // A holder that is only slow keeps the first half, which shortens the second disk read.
+            if is_only_slow && blocks.len() >= MAX_PIPELINED_BLOCKS {
+                blocks.start += blocks.len() as u32 / 2;
+            }
             let replacement = choose_replacement(expected_seconds, slack_seconds, || {
                 let (source_id, seconds) = self.choose_holder(now, blob, &blocks)?;
                 // A disk that was idle has no estimate, or that of a burst.
                 let block_seconds = self.window.get_block_seconds();
                 let min_seconds = f64::from(blob.is_cold) * blocks.len() as f64 * block_seconds;
                 let disk_seconds = self.estimate_read_seconds(source_id, &blocks).max(min_seconds);
-                Some((source_id, seconds + disk_seconds * DISK_TIME_WEIGHT))
+                Some((source_id, seconds + disk_seconds))
             });
             if let Some(source_id) = replacement {
                 self.start_load(now, source_id, blob_id, blocks);
@@ -199,8 +211,8 @@ impl Scheduler {
         let earlier = (blob.loads.iter().take_while(|other| *other != load))
             .filter(|other| other.source_id == load.source_id);
         let earlier_count: u32 = earlier.map(|other| needed.count_range(&other.blocks)).sum();
-        let earlier_seconds = f64::from(earlier_count)
-            * self.window.holders.get_source_seconds(now, &source.send_rate);
+        let earlier_seconds =
+            f64::from(earlier_count) * source.estimate_send_seconds(now, &self.window);
         delay.as_secs_f64().max(earlier_seconds) + own_seconds
     }
 }

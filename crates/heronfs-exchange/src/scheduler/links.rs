@@ -152,7 +152,15 @@ impl Scheduler {
                 true => now - segment.progress_at.max(pushed_at),
                 false => Duration::ZERO,
             };
+            let is_limiting = is_long
+                && !self.was_window_full
+                && segment.block_seconds > self.get_stream_block_seconds()
+                && segment.looked_up_at.is_some_and(|time| now - time > BUSY_HOLDER_DELAY);
             self.locate_segment(stream_id, segment_id, stall_time, has_live_holder);
+            if is_limiting {
+                // Repair may have added holders.
+                self.start_lookup(stream_id, segment_id, 0);
+            }
             let holder_count = match (is_long, has_live_holder && age >= dial_delay) {
                 (true, _) => usize::MAX,
                 (false, true) => {

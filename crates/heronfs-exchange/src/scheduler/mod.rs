@@ -6,6 +6,7 @@ mod budget;
 mod cache_disks;
 mod deadlines;
 mod fetch;
+mod holder_choice;
 mod holder_rate;
 mod late_blocks;
 mod links;
@@ -16,10 +17,10 @@ mod read_ahead;
 mod replies;
 mod source;
 mod stream;
-mod striping;
 mod swarm;
 #[cfg(test)]
 mod tests;
+mod warm_blobs;
 mod window;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

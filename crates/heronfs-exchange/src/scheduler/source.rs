@@ -8,6 +8,7 @@ use heronfs_proto::control::Target;
 use heronfs_proto::read::{HolderStatus, MAX_QUEUED_BLOCKS};
 
 use super::holder_rate::SendRate;
+use super::window::Window;
 use crate::block::{BlockId, to_wrapping_micros};
 
 /// A source may have this many requests, and one more for each block that it has delivered.
@@ -16,6 +17,8 @@ const LATENCY_WEIGHT: f64 = 0.3;
 const BLOCK_TIME_WEIGHT: f64 = 0.15;
 /// The cost of an unused source halves in this time, so that a past delay is eventually retested.
 const IDLE_HALF_LIFE_SECONDS: f64 = 0.5;
+/// A retest with a whole chunk costs more, so a holder's slowness is forgotten later.
+const SLOWNESS_HALF_LIFE_SECONDS: f64 = 2.0;
 /// TCP shares an uplink equally, so a reader that has no other source cannot push the others away
 /// with latency alone. Its queue at the source is therefore added to their cost, this many times.
 const BACKLOG_FACTOR: f64 = 24.0;
@@ -131,6 +134,16 @@ impl Source {
     pub fn estimate_latency_seconds(&self, now: BootTime) -> f64 {
         let age = self.requests.front().map_or(0.0, |oldest| (now - oldest.sent_at).as_secs_f64());
         age.max(self.latency_seconds * self.get_idle_decay(now))
+    }
+
+    /// Returns its time for a block if it gets all the requests that it can serve. A slow source gets
+    /// too few for any to wait there, so the part of its latency above the usual range counts too.
+    pub fn estimate_send_seconds(&self, now: BootTime, window: &Window) -> f64 {
+        let typical_seconds = window.get_late_age().as_secs_f64();
+        let own_fraction = (1.0 - typical_seconds / self.latency_seconds).max(0.0);
+        let decay = (-(now - self.active_at).as_secs_f64() / SLOWNESS_HALF_LIFE_SECONDS).exp2();
+        (self.block_seconds * own_fraction * decay)
+            .max(window.holders.get_source_seconds(now, &self.send_rate))
     }
 
     /// Returns the time that it needs for its requests and `extra_count` more, at its recent rate.

@@ -34,9 +34,11 @@ const MAX_RUN_SECONDS: f64 = 0.008;
 const MIN_RUNS_PER_WINDOW: usize = 8;
 const MIN_RUNS_PER_HOLDER: f64 = 3.0;
 const MAX_RUN_BLOCKS: usize = 16;
-/// One source gets at most this multiple of a holder's part of the window, or this many blocks.
-const MAX_SOURCE_SHARES: f64 = 1.5;
-const MIN_SOURCE_BLOCKS: f64 = 12.0;
+/// A *fast* link needs this many holders.
+const FAST_LINK_HOLDERS: f64 = 6.0;
+/// Fast readers of one blob divide this many requests at a holder, and each gets at least the second.
+const MAX_SHARED_HOLDER_BLOCKS: usize = 18;
+const MIN_SHARED_HOLDER_BLOCKS: usize = 3;
 /// The number of requests in transit is an average over this time.
 const TRANSIT_AVERAGE_SECONDS: f64 = 0.15;
 /// The lowest transit time rises towards each higher sample by this fraction.
@@ -57,13 +59,21 @@ const INITIAL_LATENCY: Duration = Duration::from_millis(10);
 #[derive(Clone, Copy, Debug)]
 pub(super) struct RequestLimits {
     pub window_count: usize,
-    /// The most at one holder. A longer queue would only make them overdue.
-    pub holder_count: usize,
+    is_fast: bool,
     /// The length of one request: a power of two, so that runs stay aligned.
     pub run_length: usize,
 }
 
 impl RequestLimits {
+    /// Returns the most requests at a holder of a blob that `reader_count` others read. Fast readers
+    /// divide the queue, or they would all request the same few blocks of its loaded chunks.
+    pub fn get_holder_limit(self, reader_count: usize) -> usize {
+        match self.is_fast && reader_count > 0 {
+            true => (MAX_SHARED_HOLDER_BLOCKS / (1 + reader_count)).max(MIN_SHARED_HOLDER_BLOCKS),
+            false => usize::MAX,
+        }
+    }
+
     /// Returns whether one more request fits beside `request_count` pending blocks.
     pub fn has_capacity(self, request_count: usize) -> bool {
         request_count + self.run_length <= self.window_count
@@ -137,11 +147,9 @@ impl Window {
         let run_count = MIN_RUNS_PER_WINDOW.max((holder_count * MIN_RUNS_PER_HOLDER) as usize);
         let run_length =
             (window_count / run_count).min((self.blocks_per_second * MAX_RUN_SECONDS) as usize);
-        let max_count = (window_count as f64 / holder_count * MAX_SOURCE_SHARES)
-            .max(MIN_SOURCE_BLOCKS) as usize;
         RequestLimits {
             window_count,
-            holder_count: max_count,
+            is_fast: self.is_fast(),
             run_length: 1 << run_length.clamp(1, MAX_RUN_BLOCKS).ilog2(),
         }
     }
@@ -149,6 +157,11 @@ impl Window {
     /// Returns the usual time from a request to its block.
     pub fn typical_latency(&self) -> Duration {
         self.latency
+    }
+
+    /// Returns the age from which a request is slower than usual.
+    pub fn get_late_age(&self) -> Duration {
+        self.latency * 3 / 2
     }
 
     /// Returns the age at which a request leaves the window.
@@ -174,6 +187,11 @@ impl Window {
     /// Returns the number of typical holders that fill the link.
     pub fn count_link_holders(&self) -> f64 {
         self.estimate_link_rate() * self.holders.get_block_seconds()
+    }
+
+    /// Returns whether the link needs about all the holders of a segment, or more.
+    pub fn is_fast(&self) -> bool {
+        self.count_link_holders() >= FAST_LINK_HOLDERS
     }
 
     /// Returns the usual interval between two blocks.

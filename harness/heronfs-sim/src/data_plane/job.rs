@@ -63,6 +63,8 @@ impl ReadRequest {
 pub struct FinishedRead {
     /// The reader's host.
     pub host: usize,
+    /// An index of [`DataPlane::files`].
+    pub file_index: usize,
     /// The duration, divided by the time of the blocks on the host's idle link.
     pub slowdown: f64,
     /// The most blocks that had arrived and were not consumed.
@@ -158,8 +160,13 @@ impl DataPlane {
         let link_time =
             self.profile.block_time * consumed_count as u32 / self.hosts[host].link_factor;
         let slowdown = (self.now - job.started_at).div_duration_f64(link_time);
-        let peak_block_count = job.peak_block_count;
-        self.finished_reads.push_back(FinishedRead { host, slowdown, peak_block_count });
+        let (file_index, peak_block_count) = (job.request.file_index, job.peak_block_count);
+        self.finished_reads.push_back(FinishedRead {
+            host,
+            file_index,
+            slowdown,
+            peak_block_count,
+        });
         if !job.request.uses_peer {
             self.stop_reader(id);
         }

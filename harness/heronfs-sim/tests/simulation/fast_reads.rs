@@ -1,5 +1,6 @@
 //! Readers whose links are many times those of the holders, with files of 1 to 4 GiB on cold disks.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -9,12 +10,11 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rayon::prelude::*;
 
 use crate::reads::{
-    Placement, SEGMENT_BLOCKS, create_plane, find_worst, get_disk_ratio, is_selected,
+    Placement, SEGMENT_BLOCKS, create_plane, find_worst, get_bitmap, get_disk_ratio, is_selected,
 };
 
 const GIB_BLOCKS: u32 = 16_384;
 const BLOCKS_PER_MIB: u64 = 16;
-const COPY_COUNT: usize = 6;
 /// A disk's time for a chunk, relative to the link's: 150 MiB/s beside 1 Gbit/s.
 const DISK_FACTOR: f64 = 0.76;
 
@@ -42,7 +42,9 @@ struct FastReaders {
     off_fraction: f64,
     /// The faults are spread over this many reads, of which the first half precedes the jobs.
     fault_period_factor: u32,
-    /// Each segment keeps this many holders that stay on.
+    /// The holders among which a segment's 6 copies are divided: 6 or 12.
+    segment_holder_count: usize,
+    /// Each chunk keeps this many holders that stay on.
     min_live_count: usize,
     /// The fraction of the holders whose uplink falls to 5%, and of those whose disk stalls for 5 s.
     throttled_fraction: f64,
@@ -53,6 +55,8 @@ struct FastReaders {
 struct Figures {
     /// Relative to an equal part of the host's link for each job.
     slowdowns: Vec<f64>,
+    /// Each slowdown, divided by the least that the file's live holders allow.
+    excess_slowdowns: Vec<f64>,
     slow_host_slowdowns: Vec<f64>,
     peak_mib: u64,
     disk_ratio: f64,
@@ -79,10 +83,29 @@ impl FastReaders {
             uses_peer: false,
             off_fraction: 0.2,
             fault_period_factor: 10,
+            segment_holder_count: 6,
             min_live_count: 3,
             throttled_fraction: 0.0,
             disk_slowdowns: &[1.0],
         }
+    }
+
+    /// Returns the slowdown that the holders' `rates` impose on a file: all together, and in each segment.
+    fn compute_bound(&self, block_count: u32, holder_hosts: &[Vec<usize>], rates: &[f64]) -> f64 {
+        let link_rate = f64::from(self.link_factor) / self.jobs_per_host as f64;
+        let get_bound = |hosts: BTreeSet<&usize>, count: u32| {
+            let rate: f64 = hosts.into_iter().map(|&host| rates[host]).sum();
+            link_rate / rate * f64::from(count) / f64::from(block_count)
+        };
+        let counts = (0..).map(|index| SEGMENT_BLOCKS.min(block_count - index * SEGMENT_BLOCKS));
+        let bounds = holder_hosts
+            .iter()
+            .zip(counts)
+            .map(|(hosts, count)| get_bound(hosts.iter().collect(), count));
+        bounds.fold(
+            get_bound(holder_hosts.iter().flatten().collect(), block_count).max(1.0),
+            f64::max,
+        )
     }
 
     fn run_reads(&self, seed: u64) -> Figures {
@@ -95,6 +118,8 @@ impl FastReaders {
         let count_holders = |fraction| (self.holder_count as f64 * fraction) as usize;
         let off_hosts = holders.clone().sample(&mut plane.rng, count_holders(self.off_fraction));
         let fault_period = read_time * self.fault_period_factor;
+        // What each host can send in the end, as a fraction of its link.
+        let mut rates = vec![0.0; holders.end];
         for host in holders.clone() {
             let slowdown = *self.disk_slowdowns.choose(&mut plane.rng).expect("a disk has a speed");
             plane.set_disk_slowdown(host, slowdown);
@@ -105,21 +130,30 @@ impl FastReaders {
                 plane.throttle_uplink(host, delay, 20);
             } else if plane.rng.random_bool(self.throttled_fraction) {
                 plane.stall_disk(host, delay, Duration::from_secs(5));
+            } else {
+                let link_time = self.profile.block_time * 64;
+                rates[host] =
+                    link_time.div_duration_f64(self.profile.disk_time.mul_f64(slowdown)).min(1.0);
             }
         }
         let job_count = self.fast_host_count * self.jobs_per_host;
         let read_count = job_count * self.reads_per_job;
         let file_count = self.file_count.unwrap_or(read_count);
-        let mut placement = Placement::default();
+        let (mut placement, mut bounds) = (Placement::default(), Vec::new());
         for _ in 0..file_count {
             let block_count = plane.rng.random_range(self.file_blocks.clone());
-            let count_live =
-                |hosts: &[usize]| hosts.iter().filter(|it| !off_hosts.contains(it)).count();
-            let holder_hosts =
-                std::iter::repeat_with(|| holders.clone().sample(&mut plane.rng, COPY_COUNT))
-                    .filter(|hosts| count_live(hosts) >= self.min_live_count)
-                    .take(block_count.div_ceil(SEGMENT_BLOCKS) as usize)
-                    .collect();
+            let count_live = |hosts: &[usize]| {
+                let live = hosts.iter().enumerate().filter(|(_, host)| !off_hosts.contains(host));
+                let bitmaps = Vec::from_iter(live.map(|(index, _)| get_bitmap(index, hosts.len())));
+                (0..64).map(|bit| bitmaps.iter().filter(|&held| held >> bit & 1 == 1).count()).min()
+            };
+            let holder_hosts: Vec<_> = std::iter::repeat_with(|| {
+                holders.clone().sample(&mut plane.rng, self.segment_holder_count)
+            })
+            .filter(|hosts| count_live(hosts) >= Some(self.min_live_count))
+            .take(block_count.div_ceil(SEGMENT_BLOCKS) as usize)
+            .collect();
+            bounds.push(self.compute_bound(block_count, &holder_hosts, &rates));
             placement.add_file(&mut plane, block_count, holder_hosts);
         }
 
@@ -152,7 +186,9 @@ impl FastReaders {
         while figures.slowdowns.len() < read_count {
             let read = placement.finish_next_read(&mut plane);
             if read.host < self.fast_host_count {
-                figures.slowdowns.push(read.slowdown / self.jobs_per_host as f64);
+                let slowdown = read.slowdown / self.jobs_per_host as f64;
+                figures.slowdowns.push(slowdown);
+                figures.excess_slowdowns.push(slowdown / bounds[read.file_index]);
                 figures.peak_mib = figures.peak_mib.max(read.peak_block_count / BLOCKS_PER_MIB);
             } else {
                 figures.slow_host_slowdowns.push(read.slowdown);
@@ -202,6 +238,13 @@ fn list_scenarios() -> Vec<(&'static str, FastReaders)> {
                 (it.file_blocks, it.reads_per_job) = (large_files.clone(), 2);
             }),
         ),
+        (
+            "scattered",
+            from_night(&|it| {
+                (it.off_fraction, it.min_live_count, it.segment_holder_count) = (0.43, 1, 12)
+            }),
+        ),
+        ("uneven", from_night(&|it| it.disk_slowdowns = &[0.7, 1.0, 2.0, 4.0])),
         ("stalling", from_night(&|it| (it.off_fraction, it.throttled_fraction) = (0.1, 0.07))),
         (
             "25x",
@@ -261,6 +304,12 @@ fn striped_file_fills_ten_links_through_a_shutdown_in_little_memory() {
     assert!(worst_slowdown < 1.1 && peak_mib < 320, "{worst_slowdown}, {peak_mib} MiB");
 }
 
+#[test]
+fn scattered_copies_are_read_near_the_bound_of_their_live_holders() {
+    let worst_excess = find_worst(run_scenario("scattered", 16).excess_slowdowns);
+    assert!(worst_excess < 1.15, "{worst_excess} times the bound");
+}
+
 fn describe_percentiles(mut slowdowns: Vec<f64>) -> String {
     slowdowns.sort_by(f64::total_cmp);
     let [p50, p90, p99] = [50, 90, 99].map(|percent| slowdowns[slowdowns.len() * percent / 100]);
@@ -284,8 +333,9 @@ fn report_fast_reads() {
             let get_mean =
                 |get: fn(&Figures) -> f64| runs.iter().map(get).sum::<f64>() / SEED_COUNT as f64;
             print!(
-                "{name}: {}, {} MiB, {:.2} disk and {:.3} link bytes per byte",
+                "{name}: {}; {:.3} times the bound at most, {} MiB, {:.2} disk and {:.3} link bytes per byte",
                 describe_percentiles(runs.iter().flat_map(|run| run.slowdowns.clone()).collect()),
+                find_worst(runs.iter().flat_map(|run| run.excess_slowdowns.clone()).collect()),
                 runs.iter().map(|run| run.peak_mib).max().unwrap_or(0),
                 get_mean(|run| run.disk_ratio),
                 get_mean(|run| run.link_ratio),

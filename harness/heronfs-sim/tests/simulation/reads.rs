@@ -37,10 +37,22 @@ impl Placement {
     }
 }
 
+/// Returns the chunks of the holder at `index`. With 12 holders, each has half of them.
+pub fn get_bitmap(index: usize, holder_count: usize) -> ChunkBitmap {
+    match holder_count {
+        12 => ChunkBitmap::from(u32::MAX).rotate_left(index as u32 / 3 * 16),
+        _ => ChunkBitmap::MAX,
+    }
+}
+
 impl Catalog for Placement {
     fn list_copies(&self, segment_id: SegmentId) -> Vec<(usize, ChunkBitmap)> {
         let hosts = &self.0[segment_id.blob_id.sequence as usize][segment_id.index as usize];
-        hosts.iter().map(|&host| (host, ChunkBitmap::MAX)).collect()
+        hosts
+            .iter()
+            .enumerate()
+            .map(|(index, &host)| (host, get_bitmap(index, hosts.len())))
+            .collect()
     }
 
     fn check_copy(&self, _: usize, _: ChunkId) -> Option<bool> {

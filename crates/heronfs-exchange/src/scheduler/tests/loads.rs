@@ -10,7 +10,7 @@ impl Scenario {
 }
 
 #[test]
-fn only_a_warm_blob_with_a_large_window_is_striped() {
+fn only_a_warm_blob_with_a_large_window_has_divided_loads() {
     for (is_cold, has_large_window) in [(false, true), (true, true), (false, false)] {
         let mut scenario = Scenario { is_cold, ..Scenario::new(&[Behavior::Healthy; 6]) };
         if has_large_window {

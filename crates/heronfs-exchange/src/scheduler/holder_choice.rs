@@ -1,0 +1,273 @@
+//! Chooses the holder that reads a chunk from its disk, or that the chunk waits for one.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use heronfs_proto::{BlobId, BootTime, CHUNKS_PER_SEGMENT};
+
+use super::Scheduler;
+use super::blob::{Blob, Link};
+use super::source::SourceId;
+use super::stream::Stream;
+use crate::block_set::get_range_word;
+
+/// A holder gets no further load of a blob while this many blocks of it wait for its disk.
+const MAX_PENDING_BLOCKS: usize = 48;
+/// The weight, in the cost of a holder, of its time for the blocks that it already has to deliver.
+const OWN_BACKLOG_WEIGHT: f64 = 0.4;
+/// The weight of disk time in the cost of a holder, because a read also delays other readers.
+const DISK_TIME_WEIGHT: f64 = 2.0;
+/// Another zone costs at most this fraction of the loaded blocks' link time, so that the link does
+/// not idle while a holder of this zone reads its disk.
+const ZONE_SLACK_FRACTION: f64 = 0.25;
+/// A chunk needs no holder if this many readers have it. Each one's uplink also serves others, so
+/// fewer often cannot fill the link.
+pub(super) const MIN_SHARING_READERS: usize = 3;
+
+pub(super) enum LoadOutcome {
+    Started,
+    /// The blocks need no holder, or have none. Later ones may.
+    Skipped,
+    /// The blocks wait for a holder, but an idle one has later blocks.
+    Postponed,
+    /// The blocks wait for a holder, and so do the later ones of their segment.
+    Blocked,
+}
+
+impl Scheduler {
+    /// Starts a load of `blocks` at their cheapest holder, unless that is busy or readers have them.
+    /// With `segment_seconds`, an idle holder gets them instead if it needs less than that.
+    pub(super) fn try_load(
+        &mut self,
+        now: BootTime,
+        blob_id: BlobId,
+        blocks: Range<u32>,
+        segment_seconds: Option<f64>,
+    ) -> LoadOutcome {
+        let blob = &self.blobs[&blob_id];
+        let Some((mut source_id, _)) = self.choose_holder(now, blob, &blocks) else {
+            let mut links = blob.iter_links(self.chunk_size, blocks.start);
+            let is_connected = links.any(|(id, _)| self.sources[&id].is_connected);
+            return if is_connected { LoadOutcome::Skipped } else { LoadOutcome::Blocked };
+        };
+        if self.sources[&source_id].is_other_zone {
+            source_id = self.find_fast_zone_cache(now, blob, &blocks).unwrap_or(source_id);
+        }
+        if self.sources[&source_id].is_other_zone
+            && self.get_zone_word(now, blob, blocks.start / u64::BITS) != 0
+            && self.is_shared(blob, &blocks, 1)
+        {
+            return LoadOutcome::Skipped;
+        }
+        // A few readers with the links of holders cannot fill a fast link.
+        let has_room = self.window.is_fast() && !self.was_window_full;
+        let is_shared = !has_room && self.is_shared(blob, &blocks, MIN_SHARING_READERS);
+        if self.can_load_now(blob, source_id, &blocks)
+            && !self.has_backlog(now, blob, source_id)
+            && (!is_shared || self.is_holder_idle(source_id))
+        {
+            self.start_load(now, source_id, blob_id, blocks);
+            return LoadOutcome::Started;
+        }
+        if is_shared {
+            return LoadOutcome::Skipped;
+        }
+        let Some(segment_seconds) = segment_seconds else { return LoadOutcome::Blocked };
+        let is_idle = |id: SourceId| {
+            self.sources[&id].is_responsive(now, self.window.get_overdue_age())
+                && blob.loads.iter().all(|load| load.source_id != id)
+                && self.can_load_now(blob, id, &blocks)
+        };
+        let costs = self.iter_holder_costs(now, blob, &blocks).filter(|&(id, _)| is_idle(id));
+        if let Some((source_id, cost)) = costs.min_by(|left, right| left.1.total_cmp(&right.1))
+            && cost < segment_seconds
+        {
+            self.start_load(now, source_id, blob_id, blocks);
+            return LoadOutcome::Started;
+        }
+        let segment_blocks = self.chunk_size.block_count() * CHUNKS_PER_SEGMENT;
+        let later = blocks.end..blocks.end.next_multiple_of(segment_blocks);
+        let has_later_blocks = |(id, link): (_, &Link)| {
+            !link.stored.contains(blocks.start)
+                && link.stored.count_range(&later) > 0
+                && is_idle(id)
+        };
+        match blob.iter_links(self.chunk_size, blocks.start).any(has_later_blocks) {
+            true => LoadOutcome::Postponed,
+            false => LoadOutcome::Blocked,
+        }
+    }
+
+    /// Returns the time that the holders of a fetch need from `blocks` on, if they delay the stream.
+    pub(super) fn get_segment_time(
+        &self,
+        stream: &Stream,
+        fetch_index: usize,
+        blocks: &Range<u32>,
+    ) -> Option<f64> {
+        let fetch = &stream.fetches[fetch_index];
+        let segment = self.get_segment(fetch);
+        let block_count = fetch.count_later_pieces(blocks.start) as f64
+            * f64::from(self.chunk_size.block_count());
+        let is_late =
+            self.get_deadlines(stream).get_slack_seconds(fetch, segment, blocks.start) == 0.0;
+        (segment.block_seconds > self.get_stream_block_seconds()
+            && (is_late || !self.was_window_full))
+            .then_some(block_count * segment.block_seconds)
+    }
+
+    /// Returns whether a holder has blocks to send for longer than its disk needs for another load.
+    fn has_backlog(&self, now: BootTime, blob: &Blob, source_id: SourceId) -> bool {
+        let source = &self.sources[&source_id];
+        let loads = blob.loads.iter().filter(|load| load.source_id == source_id);
+        let block_count: u32 = loads.map(|load| blob.assigned.count_range(&load.blocks)).sum();
+        let block_seconds = source.estimate_send_seconds(now, &self.window);
+        let delay = source.get_disk_delay() + self.window.get_overdue_age();
+        f64::from(block_count) * block_seconds > delay.as_secs_f64()
+    }
+
+    /// A holder gets one disk read of a blob at a time. The next is assigned when that has ended,
+    /// with newer knowledge, and under overload each reader gets an equal part of each disk.
+    fn can_load_now(&self, blob: &Blob, source_id: SourceId, blocks: &Range<u32>) -> bool {
+        let pending = blob.loads.iter().filter(|it| it.source_id == source_id && !it.is_loaded);
+        let pending_count: usize = pending.map(|load| load.blocks.len()).sum();
+        if blob.links[&source_id].is_cache {
+            // It reads a whole chunk for each load.
+            return pending_count == 0;
+        }
+        let is_informed = self.sources[&source_id].status.is_some()
+            || blob.loads.is_empty()
+            || blob.subscribed_words.is_empty();
+        blob.links[&source_id].buffered.contains(blocks.start)
+            || self.has_divided_loads(blob)
+            || (is_informed && pending_count < MAX_PENDING_BLOCKS)
+    }
+
+    fn is_holder_idle(&self, source_id: SourceId) -> bool {
+        self.sources[&source_id].status.is_some_and(|status| {
+            status.queue_micros == 0 && status.reserved_count < self.chunk_size.block_count()
+        })
+    }
+
+    /// Returns the blocks of a word that `min_count` responsive readers of this zone have without a load.
+    pub(super) fn get_shared_word(&self, blob: &Blob, word_index: u32, min_count: usize) -> u64 {
+        // The word at index `n` has the blocks of more than `n` readers.
+        let mut words = [0; MIN_SHARING_READERS];
+        for (source_id, link) in blob.iter_reader_links() {
+            let source = &self.sources[&source_id];
+            if !source.has_fixed_bandwidth() && !source.is_late() {
+                let mut carry =
+                    link.available.get_word(word_index) & !link.stored.get_word(word_index);
+                for word in &mut words {
+                    (*word, carry) = (*word | carry, *word & carry);
+                }
+            }
+        }
+        words[min_count - 1]
+    }
+
+    /// Returns whether each of `blocks` is in [`Self::get_shared_word`].
+    fn is_shared(&self, blob: &Blob, blocks: &Range<u32>, min_count: usize) -> bool {
+        (blocks.start / u64::BITS..blocks.end.div_ceil(u64::BITS)).all(|index| {
+            get_range_word(blocks, index) & !self.get_shared_word(blob, index, min_count) == 0
+        })
+    }
+
+    /// Returns the holder that can deliver `blocks` at the lowest cost in seconds, among those that
+    /// have no load of them.
+    ///
+    /// The cost is the holder's disk time and silence. Unless it is on this host, its reserved blocks,
+    /// the transfer, its backlog for this reader and its zone add to that.
+    pub(super) fn choose_holder(
+        &self,
+        now: BootTime,
+        blob: &Blob,
+        blocks: &Range<u32>,
+    ) -> Option<(SourceId, f64)> {
+        #[cfg(test)]
+        super::tests::stalls::CHOICE_COUNT.with(|count| count.update(|count| count + 1));
+        self.iter_holder_costs(now, blob, blocks).min_by(|left, right| left.1.total_cmp(&right.1))
+    }
+
+    fn iter_holder_costs(
+        &self,
+        now: BootTime,
+        blob: &Blob,
+        blocks: &Range<u32>,
+    ) -> impl Iterator<Item = (SourceId, f64)> {
+        let block_seconds =
+            self.window.get_block_seconds().max(self.window.holders.get_send_seconds());
+        let max_zone_seconds = match self.zone.is_empty() {
+            true => 0.0,
+            false => self.estimate_slack_seconds(blob, blocks) * ZONE_SLACK_FRACTION,
+        };
+        blob.iter_links(self.chunk_size, blocks.start).filter_map(move |(source_id, link)| {
+            let source = &self.sources[&source_id];
+            let loads = blob.loads.iter().filter(|load| load.source_id == source_id);
+            if !source.is_connected
+                || now < source.refuses_loads_until
+                || !link.stored.contains(blocks.start)
+                || loads.clone().any(|load| load.blocks.contains(&blocks.start))
+                // One cache's disk may be slower than the link, so its cost never makes a chunk wait.
+                || (!source.is_holder() && !self.can_load_now(blob, source_id, blocks))
+            {
+                return None;
+            }
+            let status = source.status.unwrap_or_default();
+            let queue_seconds = f64::from(status.queue_micros) / 1e6;
+            let disk_seconds = if link.available.contains(blocks.start) {
+                0.0
+            } else if link.buffered.contains(blocks.start) {
+                queue_seconds / 2.0
+            } else {
+                (queue_seconds + self.estimate_read_seconds(source_id, blocks)) * DISK_TIME_WEIGHT
+            };
+            let own_count: u32 =
+                loads.clone().map(|it| blob.assigned.count_range(&it.blocks)).sum();
+            let lateness = loads.filter(|load| !load.is_loaded).map(|load| now - load.ready_at);
+            let silence = lateness.fold(source.get_silence(now), Duration::max);
+            let network_seconds = if source.is_local {
+                0.0
+            } else {
+                f64::from(status.reserved_count) * block_seconds / 2.0
+                    + self.estimate_transfer_seconds(now, source_id, blocks.len() as u32) / 2.0
+                        * (1.0 + self.count_queued_warm_loads(blob, source_id))
+                    + f64::from(own_count) * source.block_seconds * OWN_BACKLOG_WEIGHT
+                    + (self.get_zone_cost(source) * 2.0).min(max_zone_seconds)
+            };
+            Some((source_id, disk_seconds + network_seconds + silence.as_secs_f64()))
+        })
+    }
+
+    /// Returns the time of a holder's disk for `blocks`. A seek takes a quarter of a chunk's time.
+    pub(super) fn estimate_read_seconds(&self, source_id: SourceId, blocks: &Range<u32>) -> f64 {
+        let chunk_micros = self.sources[&source_id].status.unwrap_or_default().chunk_micros;
+        let chunk_fraction = blocks.len() as f64 / f64::from(self.chunk_size.block_count());
+        f64::from(chunk_micros) / 1e6 * chunk_fraction.max(0.25)
+    }
+
+    /// Returns the time that a source needs for `block_count` blocks if it gets the whole window.
+    pub(super) fn estimate_transfer_seconds(
+        &self,
+        now: BootTime,
+        id: SourceId,
+        block_count: u32,
+    ) -> f64 {
+        let latency_seconds = self.sources[&id].estimate_latency_seconds(now);
+        let round_count = (f64::from(block_count) / self.window.block_count() as f64).max(1.0);
+        let send_seconds = self.sources[&id].estimate_send_seconds(now, &self.window);
+        let block_seconds = send_seconds.max(self.window.get_block_seconds());
+        (latency_seconds * round_count).max(f64::from(block_count) * block_seconds)
+    }
+
+    /// Returns the time for which the loaded blocks of responsive holders fill the link.
+    pub(super) fn estimate_slack_seconds(&self, blob: &Blob, excluded: &Range<u32>) -> f64 {
+        let loads = blob.loads.iter().filter(|load| {
+            load.is_loaded
+                && !self.sources[&load.source_id].is_late()
+                && !load.blocks.contains(&excluded.start)
+        });
+        let block_count: u32 = loads.map(|load| blob.assigned.count_range(&load.blocks)).sum();
+        f64::from(block_count) * self.window.get_block_seconds()
+    }
+}
