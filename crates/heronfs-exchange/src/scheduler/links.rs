@@ -185,6 +185,10 @@ impl Scheduler {
         let stream = self.streams.get_mut(&stream_id).expect("the caller found the stream");
         let fetch = &mut stream.fetches[fetch_index];
         fetch.is_started = true;
+        let block_count = fetch.iter_missing_chunks(self.chunk_size).count() as f64
+            * f64::from(self.chunk_size.block_count());
+        let bound_seconds = &mut stream.holder_bound.segment_seconds;
+        *bound_seconds = bound_seconds.max(block_count * block_seconds);
         let blob = self.blobs.get_mut(&fetch.blob_id).expect("a fetch keeps its blob");
         let segment = blob.segments.get_mut(&fetch.segment_id.index).expect("a fetch keeps it");
         segment.block_seconds = block_seconds;

@@ -6,6 +6,7 @@ mod budget;
 mod cache_disks;
 mod deadlines;
 mod fetch;
+mod holder_bound;
 mod holder_choice;
 mod holder_rate;
 mod late_blocks;
@@ -237,7 +238,8 @@ impl Scheduler {
     pub fn close_stream(&mut self, stream_id: StreamId) {
         let stream =
             self.streams.remove(&stream_id).or_else(|| self.idle_streams.remove(&stream_id));
-        if stream.is_some_and(|stream| stream.is_long) {
+        if let Some(stream) = stream.filter(|stream| stream.is_long) {
+            self.report_holder_bound(&stream);
             self.budget.remove_long_stream();
         }
     }

@@ -231,6 +231,9 @@ impl Scheduler {
                 continue;
             };
             is_deep |= is_beyond_window;
+            if stream.is_long && source.is_holder() {
+                stream.holder_bound.holder_ids.insert(source_id);
+            }
             let length = self.budget.get_batch_length();
             while let Some(batch) = stream.poll_batch(now, length, &mut self.cache) {
                 self.outputs.push_back(Output::Deliver(stream_id, batch));

@@ -80,3 +80,31 @@ fn source_costs_less_with_earlier_blocks_and_with_more_blocks() {
     assert!(get_factor(&[3, 4], 0) < get_factor(&[3], 0));
     assert_eq!(get_factor(&[0], 256), 1.0, "an overdue chunk has the plain cost");
 }
+
+#[test]
+fn bound_of_a_read_is_the_time_of_its_live_holders() {
+    let bounds = [1, 4].map(|holder_count| {
+        let mut scenario = Scenario::new(&vec![Behavior::Healthy; holder_count]);
+        scenario.scheduler.window.holders.record_disk_time(0.01);
+        scenario.run_steps(10_000);
+        let stream = scenario.scheduler.find_stream(scenario.stream_id).unwrap();
+        (scenario.scheduler.estimate_bound_seconds(stream) * 10.0).round()
+    });
+    // 320 blocks of 10 ms each.
+    assert_eq!(bounds, [32.0, 8.0]);
+}
+
+/// Returns the horizon on a link that 10 holders fill, with `memory_mib` for the read-ahead.
+fn get_fast_horizon(memory_mib: u64) -> u64 {
+    let mut scheduler = Scheduler::new(CHUNK_SIZE, String::new(), 1);
+    scheduler.set_link_capacity(1_250_000_000);
+    scheduler.window.holders.record_disk_time(10.0 * scheduler.window.get_block_seconds());
+    scheduler.set_memory_limit(memory_mib << 20);
+    scheduler.get_horizon()
+}
+
+#[test]
+fn horizon_has_a_segment_for_each_holder_unless_memory_is_short() {
+    assert_eq!(get_fast_horizon(4096).div_ceil(64), 10 * 64);
+    assert_eq!(get_fast_horizon(64), MAX_WINDOW_BLOCKS);
+}
