@@ -10,8 +10,10 @@ const GROWTH_FACTOR: u64 = 4;
 /// The factor is the run's length in these units if that is more. A fast link needs the holders of many
 /// chunks at once, and each round of growth costs the time of a disk read.
 const GROWTH_UNIT_BYTES: u64 = 1 << 20;
-/// The unit for a run from the start of the file, which usually continues to its end.
-const FIRST_GROWTH_UNIT_BYTES: u64 = 64 << 10;
+/// The unit for a run that is expected to read the whole file, from the start. That takes a length which
+/// the read of a header does not reach, with a buffer of `st_blksize` and the kernel's own read-ahead.
+const WHOLE_FILE_UNIT_BYTES: u64 = 8 << 10;
+pub(super) const MIN_WHOLE_FILE_BYTES: u64 = 640 << 10;
 /// The read-ahead is extended each time one in this many of its bytes has been read. Extending it
 /// at each small read would fetch with as many small requests.
 const REFILL_DIVISOR: u64 = 8;
@@ -61,6 +63,8 @@ struct Stride {
 
 #[derive(Default)]
 pub(super) struct AccessPattern {
+    /// A run from the start of the file will probably continue to its end.
+    pub expects_whole_file: bool,
     /// The most recently used run is last.
     runs: VecDeque<Run>,
     /// The length at which an earlier run ended. Read-ahead stops there until a run passes it.
@@ -115,7 +119,8 @@ impl AccessPattern {
             run.range.end = next.range.end;
         }
         let Range { start, end } = run.range;
-        let unit_bytes = if start == 0 { FIRST_GROWTH_UNIT_BYTES } else { GROWTH_UNIT_BYTES };
+        let is_whole_file = self.expects_whole_file && start == 0 && end >= MIN_WHOLE_FILE_BYTES;
+        let unit_bytes = if is_whole_file { WHOLE_FILE_UNIT_BYTES } else { GROWTH_UNIT_BYTES };
         let scale_length =
             |length: u64| length.saturating_mul(GROWTH_FACTOR.max(length / unit_bytes));
         let ahead_bytes = match self.expected_run_bytes.checked_sub(end - start) {
@@ -198,13 +203,20 @@ mod tests {
         let mut pattern = AccessPattern::default();
         let [.., prediction] =
             [0, 1, 3, 2, 4].map(|index| pattern.record_read(index * MIB..(index + 1) * MIB));
-        assert_eq!(prediction, Some(Prediction::Run(5 * MIB..405 * MIB)));
+        assert_eq!(prediction, Some(Prediction::Run(5 * MIB..30 * MIB)));
     }
 
     #[test]
     fn only_a_large_first_read_starts_the_read_ahead() {
         assert_eq!(replay_reads([0], MIB / 4), (1, 0));
-        assert_eq!(replay_reads([0], MIB), (1, 16 * MIB));
+        assert_eq!(replay_reads([0], MIB), (1, GROWTH_FACTOR * MIB));
+    }
+
+    #[test]
+    fn read_ahead_of_an_expected_scan_grows_fast_only_beyond_a_header() {
+        let mut pattern = AccessPattern { expects_whole_file: true, ..AccessPattern::default() };
+        assert_eq!(pattern.record_read(0..MIB / 2), Some(Prediction::Run(MIB / 2..5 * MIB / 2)));
+        assert_eq!(pattern.record_read(MIB / 2..MIB), Some(Prediction::Run(MIB..129 * MIB)));
     }
 
     #[test]
@@ -216,7 +228,7 @@ mod tests {
 
     #[test]
     fn scattered_frames_waste_read_ahead_only_until_their_length_is_known() {
-        let frame_offsets = (1..101u64).map(|frame| frame * frame * 20 * MIB);
+        let frame_offsets = (0..100u64).map(|frame| frame * frame * 20 * MIB);
         let offsets = frame_offsets.flat_map(|start| (0..16).map(move |n| start + n * MIB / 8));
         let (miss_count, unread_bytes) = replay_reads(offsets, MIB / 8);
         assert_eq!(miss_count, 200);

@@ -3,12 +3,15 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use heronfs_exchange::MAX_WINDOW_BLOCKS;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::access_pattern::{AccessPattern, MAX_PREDICTED_RECORDS, MAX_RUNS, Prediction};
+use super::access_pattern::{
+    AccessPattern, MAX_GAP_BYTES, MAX_PREDICTED_RECORDS, MAX_RUNS, MIN_WHOLE_FILE_BYTES, Prediction,
+};
 use super::extent_producer::ExtentProducer;
 use super::file::PinnedVersion;
 use super::run_stream::{RunRead, RunStream};
@@ -20,6 +23,12 @@ const PREFETCH_TIMEOUT: Duration = Duration::from_secs(3);
 const SEEK_TIME: Duration = Duration::from_millis(15);
 /// 10 Gbit/s, for a process that reads through its host's cache and so has measured no rate.
 const DEFAULT_LINK_RATE: u64 = 1_250_000_000;
+
+/// A run from the start of a file that stops before this length, and before the end, has read a prefix.
+const MAX_PREFIX_BYTES: u64 = 16 << 20;
+
+/// The last file that this process has begun to scan was closed after a prefix, as `file` and `head` do.
+static READS_PREFIXES: AtomicBool = AtomicBool::new(false);
 
 /// Returns the number of bytes that a stream delivers in [`SEEK_TIME`].
 fn estimate_seek_bytes(version: &PinnedVersion) -> u64 {
@@ -53,6 +62,18 @@ pub(super) struct ReadAhead {
     runs: VecDeque<Arc<RunStream>>,
     /// The newest is first.
     records: VecDeque<Prefetch>,
+    /// The end of the reads that have continued from the start of the file, and its size.
+    scanned_bytes: u64,
+    size: u64,
+}
+
+impl Drop for ReadAhead {
+    fn drop(&mut self) {
+        if self.scanned_bytes >= MIN_WHOLE_FILE_BYTES {
+            let is_prefix = self.scanned_bytes < self.size.min(MAX_PREFIX_BYTES);
+            READS_PREFIXES.store(is_prefix, Ordering::Relaxed);
+        }
+    }
 }
 
 impl ReadAhead {
@@ -67,6 +88,10 @@ impl ReadAhead {
         let (size, mut window_end) = (version.entry.size, 0);
         let start =
             self.pattern.find_scan_start(&range, cached_bytes, || estimate_seek_bytes(version));
+        if start <= self.scanned_bytes + MAX_GAP_BYTES {
+            (self.scanned_bytes, self.size) = (self.scanned_bytes.max(range.end), size);
+        }
+        self.pattern.expects_whole_file = !READS_PREFIXES.load(Ordering::Relaxed);
         match self.pattern.record_read(start..range.end) {
             Some(Prediction::Run(window)) if window.start < size => {
                 window_end = window.end.min(size)

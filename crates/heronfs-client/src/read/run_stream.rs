@@ -23,6 +23,10 @@ use crate::{Error, Result};
 /// A run keeps at most this much beyond its reads, and the open streams of a process share a total.
 const MAX_BUFFERED_BYTES: u64 = 2 << 20;
 const TOTAL_BUFFERED_BYTES: u64 = 32 << 20;
+/// A stream delivers batches of 1 MiB, which a reader of one record should not wait for. So a run's
+/// reads fetch their own bytes until it has this length, unless it starts the file: there each would
+/// cost a disk read before the read-ahead grows.
+const MIN_AWAITED_RUN_BYTES: u64 = 4 << 20;
 /// The stream of an idle reader closes after this long, and with it the connections to its holders.
 const IDLE_STREAM_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -83,6 +87,7 @@ struct State {
     buffer: Buffer,
     /// Without it the next read opens the stream at its own offset.
     is_open: bool,
+    opened_offset: u64,
     /// The end of the furthest read, and that of the read-ahead.
     read_end: u64,
     window_end: u64,
@@ -129,7 +134,7 @@ impl RunStream {
             let was_open = std::mem::replace(&mut state.is_open, true);
             if !was_open {
                 state.buffer = Buffer { range: range.start..range.start, ..Buffer::default() };
-                state.read_end = range.end;
+                (state.opened_offset, state.read_end) = (range.start, range.end);
             }
             // A slow reader takes long to empty the buffer, and its read-ahead must grow meanwhile.
             let is_grown = window_end.saturating_sub(range.end) / 2
@@ -159,9 +164,13 @@ impl RunRead {
         self.run.state.borrow().buffer.get_pieces(&self.range)
     }
 
-    /// Returns `None` if the stream has passed the bytes.
+    /// Returns `None` if the run is short, or the stream has passed the bytes.
     pub async fn wait_for_pieces(&self) -> Result<Option<Vec<Bytes>>> {
         let mut states = self.run.state.subscribe();
+        let opened_offset = states.borrow().opened_offset;
+        if opened_offset > MAX_GAP_BYTES && self.range.end < opened_offset + MIN_AWAITED_RUN_BYTES {
+            return Ok(None);
+        }
         let has_failed = |state: &State| state.failure.0 != self.failure_count;
         let has_ended = |it: &State| has_failed(it) || it.buffer.range.end >= self.range.end;
         let state = states.wait_for(has_ended).await.expect("`run` has a sender");
