@@ -57,8 +57,10 @@ its blocks missing opened a stream of its own. On a full link every read does, s
 
 A run is now one consuming stream. Loaded, a cold read through the peer took 4.55 core-seconds per GB at first, 2.79 with the shared memory, and 2.28 with this; 0.2.0 took 2.7 to 2.9.
 
-- **Growth.** A factor of 4 needs five rounds from 128 KiB to 400 MiB, each with a disk read. The factor now grows with the run. From the start of a file, 1 MiB permits 16 MiB
-  and 4 MiB permit 256. A job that stops there wastes that much, up to the scheduler's memory; before, it was 4 and 16. Elsewhere the factor rises only after 4 MiB.
+- **Growth.** A factor of 4 needs five rounds from 128 KiB to 400 MiB, each with a disk read. The factor now grows with the run. From the start of a file, 1 MiB permits 128 MiB.
+  A process whose last scan stopped within 16 MiB keeps the factor of 4 for the first 4 MiB, as does a run elsewhere in a file.
+  With 16 MiB after the first MiB, a cold read of 512 MiB at 10 times the holders' link had 1.10 and 1.15; if its first 4 MiB also used streams of their own, 1.21 and 1.23; and now 1.14 and 1.15.
+  `cat` had 1.08 and 1.11. The first of these and `cat`'s 1.08 found a tenth of the file on their own host (testbed, loaded). A short run elsewhere does use its own streams, so that one record waits for no batch.
 - **Holes.** Rereads took 2.1 and 4.7 times the link's time although nearly everything was in memory. The wrong guess was the busy poll's `sched_yield`. The kernel had evicted
   scattered idle pages, each of which became a random read of the cache's disk. Four ascending holes in pages that were served before now continue a run; the same rereads took 0.08 to 0.68.
   Two jobs that overtake each other on one file make the same pattern.
