@@ -62,7 +62,9 @@ class Trial:
         return source
 
     def put_file(self, source: Path, is_pipe: bool = False) -> dict[str, float]:
-        argv = self.adapter.build_put_argv(self.host, "large", Path("/dev/stdin") if is_pipe else source)
+        argv = self.adapter.build_put_argv(
+            self.host, "large", Path("/dev/stdin") if is_pipe else source
+        )
         if is_pipe:
             argv = ["sh", "-c", f"cat {shlex.quote(str(source))} | {shlex.join(argv)}"]
         duration_s = self.time_command(argv)
