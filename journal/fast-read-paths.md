@@ -6,6 +6,26 @@
 Figures are measured with `testbed/benchmark-cpu` unless marked. "Loaded" means 1 GiB, medians of 3 alternating runs without LTO, and **4 cores for the client and all
 8 holders** of a Zen 5 guest at a load of 40 to 400. Rates are then bound by the sum of all CPU time, so compare the core-seconds per GB.
 
+## Results
+
+GB/s, and the client host's core-seconds per GB. "Idle" is b26f9e42 on 32 idle cores; "loaded" is eefdcda1. Both include the new scheduler.
+
+| 1 GiB | 0.2.0, idle | now, idle | 0.2.0, loaded | now, loaded |
+|---|---|---|---|---|
+| Mount through the peer, cold (goal: 2.2 times the rate, half the CPU) | 1.08 (3.31) | **1.45 (3.92)** | 0.72 (2.61) | **0.94 (2.24)** |
+| `cat` through the peer, cold | 1.24 | 1.80 (2.55) | 0.83 (2.20) | 1.39 (1.29) |
+| `get` through the peer, cold | 1.04 (3.43) | 1.72 (4.18) | | |
+| S3 through the peer, cold | 1.14 | 1.40 (3.60) | | |
+| `get` without a peer (goal: twice the rate) | | | 1.00 (1.41) | **1.17 (1.70)** |
+| Mount without a peer | | | 2.14 (0.81) | **0.93 (1.94)** |
+
+The goals are missed. The idle runs were not profiled. Idle cores probably admit more blocks, and this guest's host must fault in each page that has been free.
+The mount without a peer had 1.45 (1.37) before the deep read-ahead and the consuming stream; in one profile, zeroing new memory then rose from 0.01 to 0.3.
+So the scheduler seems to read deep although the consumer sets the pace. That is the next lead.
+
+`benchmark-cache` at 7dcf644c against 0.2.0, one run each: 1.053 and 1.052 bytes per unique byte for three passes, 1.052 for 8 jobs with both, and 1.294 and 1.292 for a zone.
+The times were equal, except the second pass (1.02 against 0.93 s) and the shuffled reads (0.40 against 0.22 s). `reuse` was not run.
+
 ## Roofline
 
 Core-seconds per GB from `perf`, loaded. On this guest, allocating and freeing a page costs more than copying it.
