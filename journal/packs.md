@@ -1,0 +1,46 @@
+# Small files share a segment
+
+**Problem.** Each small file had its own ring key. Among 750 peers that cost 50 ms of the peers' CPU time, 83 KB of traffic and 4 new connections for 100 bytes,
+and each stored chunk cost about 2 KB of memory in gossip records. `fsck` needed a query, a lookup and 6 calls for each file.
+
+## Options
+
+Only the last one was built. The others were compared by what they leave unchanged.
+
+| option | what it shares | what remains |
+|---|---|---|
+| One ring key for a range of blobs | Connections and the lookup. | A segment, and its gossip, for each file. The bound is the cost among 30 peers, where every connection is warm: 6 ms (measured), and 190 MiB at 50 million files. |
+| One blob with the bytes of many files | Everything, the chunk files too. | Only `put -r` has many files at once; a mount and S3 acknowledge each alone. Deleted bytes stay until a compaction, which needs a process that may rewrite any volume. Capabilities cover whole blocks of 64 KiB. |
+| One blob whose chunks are the files | The segment. | Reference counts, quota, holds and capabilities are all by blob, and the scheduler has one capability and one length for each. All would need a second key. |
+| **A blob for each file, and 64 blobs in one segment** | The segment. | A chunk file and its fsyncs on each holder. |
+
+The chosen design changes one function, from a chunk to its segment and back. The index only aligns and marks the IDs, and needs no record of a pack.
+A holder must derive the segment from a file name, so the mark is a bit of the ID and not a field of the blob's record.
+
+Reclaim had one flag for a segment. Suspending a whole pack for each deleted file would have delayed the repair of its live files by up to 4 minutes at 4,000 peers, so the flag became a bitmap.
+
+## Measured
+
+`tests/benchmark_small_files.py`, files of 100 bytes on tmpfs, release builds, an idle 32-vCPU AMD EPYC guest, one run each. Release 0.2.0 stored 3,000 files, and 84d1a161 stored 30,000.
+The later commit also has the batched `fsck`.
+
+| 750 peers | files/s: 0.2.0 | packs | peers' ms for each: 0.2.0 | packs | goal |
+|---|---|---|---|---|---|
+| `put -r` | 524 | 3,896 | 50.3 | **4.6** | 2,000 and 3 ms |
+| `fsck` | 2,603 | **49,174** | 7.5 | 0.24 | 100,000 |
+| `put -r` again | 2,761 | 7,088 | 5.8 | 1.6 | |
+| `get -r` | 2,435 | 3,658 | 4.2 | 0.64 | |
+| `cp` to a mount, 500 files | 70 | 71 | 66 | 41 | |
+| S3, 500 files in turn | 136 | 161 | 48 | 19 | |
+
+Among 30 peers with 300,000 files, `put -r` cost 4.3 ms for each, so the cost no longer grows with the cluster. What remains is for each file and holder: a chain hop, a chunk file and two fsyncs.
+It was not profiled. The median peer then had 60,000 chunks in 30 MiB, of which 16 were there before; the study measured 147 MiB for 0.2.0. At 75,000 chunks that is 34 MiB (extrapolated), against a goal of 64.
+
+A sequential writer waits for the index's commits, which packs do not change.
+
+## What failed
+
+- The probe by which a holder learns a volume's epoch had the sequence number 2^64 - 1, which now marked a pack. A pack without a known chunk is not asked about, so the probe was
+  dropped, and two tests of the reclaim after a forced recovery failed.
+- A holder checks only the compared chunks of a pack. A later change that compared only a sample before a commit made every such commit fail, and was reverted.
+- `fsck` batches the calls to holders, but still looks up each segment. Computing the swarms from a crawl would save that for the small files of 0.2.0; it was not built.
