@@ -95,7 +95,11 @@ impl Simulation {
     /// Returns whether the holder on `source` serves a pull of the peer on `destination`.
     pub(crate) fn permits_pull(&self, source: HostId, destination: HostId) -> bool {
         let puller_id = self.hosts[destination.0].peer_id();
-        !self.is_storage_peer(destination)
-            || self.get_core(source).is_some_and(|core| core.replica().gossips_to(puller_id))
+        let is_permitted = !self.is_storage_peer(destination)
+            || self.get_core(source).is_some_and(|core| core.replica().gossips_to(puller_id));
+        if !is_permitted {
+            tracing::debug!(time = ?self.now, ?source, ?destination, "a holder refuses a pull");
+        }
+        is_permitted
     }
 }

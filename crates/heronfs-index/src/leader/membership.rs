@@ -37,7 +37,10 @@ const MAX_MOVE_COUNT: usize = 2;
 /// A voter without a replacement is removed after this much silence, if the others are too few for
 /// a recovery. Otherwise it stays, because a larger group can recover without more of its voters.
 const REMOVAL_DELAY: Duration = Duration::from_secs(20);
-/// The same if that leaves three voters, which cannot readmit it once one of them has failed.
+/// The same for a retiring voter. When many index peers are enrolled at once, the first lists of
+/// candidates can lack the remaining ones.
+const RETIREMENT_REMOVAL_DELAY: Duration = Duration::from_secs(3);
+/// The same for a silent voter if that leaves three, which cannot readmit it once one of them has failed.
 const LAST_REMOVAL_DELAY: Duration = Duration::from_secs(600);
 
 /// The condition of a member, the most urgent to replace first.
@@ -72,6 +75,8 @@ pub(crate) struct Membership {
     catch_up_target: (u64, BootTime),
     /// The leaving voters that were told that they have no replacement.
     notified_ids: BTreeSet<MemberId>,
+    /// When each retiring voter was first found to have no replacement.
+    unreplaced_since: BTreeMap<MemberId, BootTime>,
 }
 
 /// The members with their conditions, at one moment.
@@ -407,12 +412,19 @@ impl Membership {
     ) -> Option<Configuration> {
         let (now, current) = (context.now, &node.configuration);
         self.notified_ids.retain(|id| healths.0.get(id) == Some(&Health::Leaving));
+        self.unreplaced_since.retain(|id, _| healths.0.get(id) == Some(&Health::Retiring));
         let is_inviting = self.invitations.values().any(|time| now - *time < INVITATION_TIMEOUT);
         let has_replacement = can_promote && !current.learners.is_empty();
         if has_replacement || is_inviting || !self.candidates.is_fresh(now) {
             return None;
         }
+        let mut retired_ids = BTreeSet::new();
         for (member_id, contact) in &current.voters {
+            if healths.get_health(*member_id) == Health::Retiring {
+                let since = *self.unreplaced_since.entry(*member_id).or_insert(now);
+                let is_due = context.is_due(since + RETIREMENT_REMOVAL_DELAY);
+                retired_ids.extend(is_due.then_some(*member_id));
+            }
             if healths.get_health(*member_id) == Health::Leaving
                 && self.notified_ids.insert(*member_id)
             {
@@ -430,7 +442,7 @@ impl Membership {
                 (!can_recover && followers.measure_silence(now, id) >= delay)
                     || live_voters().any(|(_, other)| other.address == voter.address)
             }
-            health => health == Health::Retiring && id != context.member_id,
+            _ => retired_ids.contains(&id) && id != context.member_id,
         };
         // A change that one of three remaining voters misses cannot complete until that returns.
         let is_current = |id| {

@@ -121,6 +121,19 @@ fn retiring_shrinks_a_group_to_three_voters_and_no_further() {
 }
 
 #[test]
+fn group_of_retiring_voters_does_not_shrink_before_late_candidates_appear() {
+    let mut cluster = Cluster::with_group(8, 9);
+    for peer in 0..9 {
+        cluster.inject(peer, IndexInput::SetAvailability(Availability::Retiring));
+    }
+    cluster.run_for(seconds(2));
+    assert_eq!(cluster.list_voters().len(), 9);
+    (0..9).for_each(|_| _ = cluster.add_peer());
+    cluster.run_for(seconds(20));
+    assert_eq!(BTreeSet::from_iter(cluster.list_voters()), (9..18).collect());
+}
+
+#[test]
 fn group_drifts_through_a_shutdown_of_all_its_founders() {
     let mut cluster = Cluster::with_group(9, 40);
     let founders = cluster.list_voters();

@@ -7,7 +7,7 @@ use std::time::Duration;
 use fixedbitset::FixedBitSet;
 use heronfs_proto::replica::{KeyRange, PageId, ReplicaBody, SegmentState, StreamDigest, Update};
 use heronfs_proto::ring::PeerInfo;
-use heronfs_proto::{BootTime, MAX_POSITION_COUNT, PeerId, RingKey, VolumeId};
+use heronfs_proto::{BootTime, MAX_POSITION_COUNT, PeerId, RingKey, SegmentId, VolumeId};
 use heronfs_ring::{NEAR_NEIGHBORS_PER_SIDE, SWARM_PEERS_PER_SIDE, Swarm, View};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -350,7 +350,9 @@ impl Subscriber {
             return self.restart_stream(now, link_index);
         }
         link.received.update_count += 1;
-        for (segment_id, state) in update.segments {
+        // The pull of a chunk that names another segment would never be seen to finish.
+        let is_valid = |id: SegmentId| id.list_chunks(1).all(|chunk| chunk.segment_id() == id);
+        for (segment_id, state) in update.segments.into_iter().filter(|(id, _)| is_valid(*id)) {
             let index = table.find_or_insert(segment_id);
             link.set_record(now, link_index, table, index, state);
         }

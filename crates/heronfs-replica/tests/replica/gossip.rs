@@ -102,3 +102,13 @@ fn views_and_counts_converge_after_churn_with_message_loss() {
         }
     }
 }
+
+#[test]
+fn segment_whose_chunks_belong_to_another_is_not_pulled() {
+    let mut cluster = Cluster::new(1, 6);
+    let segment_id = heronfs_proto::SegmentId { index: u32::MAX, ..create_segment_id(1) };
+    let holders = cluster.insert_segment(segment_id, 1);
+    cluster.start_all();
+    cluster.advance_time(seconds(30));
+    assert_eq!(Vec::from_iter(cluster.list_holders(segment_id)), holders);
+}
