@@ -221,7 +221,16 @@ fn seed_refuses_enrollment_and_the_last_three_voters_stay_until_others_are_promo
     };
     enroll_peer(0, 0).expect_failure(DENIED, "a seed must stay an index peer");
     (2..6).for_each(|index| drop(enroll_peer(index, 0).expect_success()));
-    wait_for_totals(&cluster, "peers_by_role", json!({"index": 2, "demoting": 1, "storage": 3}));
+    // Each group keeps both index peers, and any one of the enrolled peers.
+    for volume in ["/", "data"] {
+        wait_until(|| {
+            let voters = cluster.run(&["volume", "voters", volume, "--json"]).expect_json_lines();
+            let is_voter =
+                |peer: &LocalPeer| voters.iter().any(|it| it["address"] == json!(peer.address()));
+            let has_shrunk = voters.len() == 3 && cluster.peers()[..2].iter().all(is_voter);
+            has_shrunk.then_some(()).ok_or(format!("{voters:?}"))
+        });
+    }
     let warnings = get_totals(&cluster)["cluster_warnings"].to_string();
     assert!(warnings.contains("keep peer.pem on them") && warnings.contains("2 index peers"));
     cluster.put("/data/file", b"new");
