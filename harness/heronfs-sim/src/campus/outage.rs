@@ -10,13 +10,15 @@ use rand_chacha::ChaCha8Rng;
 use super::cluster::{Campus, draw_schedule};
 use super::habits::{Habit, PeerClass, Period, Population};
 use super::options::{CampusOptions, Outage, OutageOptions, Schedule};
-use super::risk::{estimate_lost_majorities, estimate_unavailable_files, estimate_window_risk};
+use super::risk::{estimate_lost_quorums, estimate_unavailable_files, estimate_window_risk};
 use super::volumes::Volumes;
 use crate::{HostId, SimulationConfig};
 
 const FAILED_BUILDING_COUNT: usize = 4;
 /// After a power cut, the peers that start by themselves do so within this time.
 const AUTOMATIC_START_WINDOW: Duration = Duration::from_secs(300);
+/// A recovery after a restart of all voters needs this many beyond a majority.
+const RECOVERY_EXTRA_COUNT: usize = 2;
 const RETURN_WINDOW: Duration = Duration::from_secs(600);
 /// The counts have settled after this long in range, without a pull or a drop.
 const QUIET_PERIOD: Duration = Duration::from_secs(60);
@@ -97,8 +99,17 @@ pub fn run_outage(options: &CampusOptions, outage: &OutageOptions, seed: u64) ->
     };
     let instant_file_count = estimate_unavailable_files(&campus, get_off_probability);
     report.add_figure("expected_unavailable_files_if_instant", instant_file_count);
-    let group_count = estimate_lost_majorities(&campus, &volumes.keys, get_off_probability);
+    let group_count = estimate_lost_quorums(&campus, &volumes.keys, 0, get_off_probability);
     report.add_figure("expected_lost_majorities_if_instant", group_count);
+    if outage.kind == Outage::PowerCut {
+        let group_count = estimate_lost_quorums(
+            &campus,
+            &volumes.keys,
+            RECOVERY_EXTRA_COUNT,
+            get_off_probability,
+        );
+        report.add_figure("expected_unavailable_volumes_at_end", group_count);
+    }
 
     let (start_time, start_bytes) = (campus.simulation.now(), campus.count_pulled_bytes());
     let start_move_count = campus.census.moved_chunk_count;

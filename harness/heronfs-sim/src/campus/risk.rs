@@ -61,21 +61,26 @@ pub fn estimate_unavailable_files(
     file_risks.sum()
 }
 
-/// Returns the expected number of the groups `keys` that lose a majority if peers fail at once.
-pub fn estimate_lost_majorities(
+/// Returns the expected number of the groups `keys` that keep fewer than a majority plus
+/// `extra_count` voters if peers fail at once.
+pub fn estimate_lost_quorums(
     campus: &Campus,
     keys: &[RingKey],
+    extra_count: usize,
     get_off_probability: impl Fn(HostId) -> f64,
 ) -> f64 {
     let compute_risk = |&key: &RingKey| {
         let voter_ids = campus.simulation.list_voters(key);
-        compute_minority_probability(voter_ids.into_iter().map(&get_off_probability))
+        compute_minority_probability(voter_ids.into_iter().map(&get_off_probability), extra_count)
     };
     keys.iter().map(compute_risk).sum()
 }
 
-/// Returns the probability that at most half of the peers with `off_probabilities` stay on.
-fn compute_minority_probability(off_probabilities: impl Iterator<Item = f64>) -> f64 {
+/// Returns the probability that at most half of the peers with `off_probabilities`, plus `extra_count`, stay on.
+fn compute_minority_probability(
+    off_probabilities: impl Iterator<Item = f64>,
+    extra_count: usize,
+) -> f64 {
     // Element `i` is the probability that `i` of the peers so far stay on.
     let mut distribution = vec![1.0];
     for off_probability in off_probabilities {
@@ -85,7 +90,7 @@ fn compute_minority_probability(off_probabilities: impl Iterator<Item = f64>) ->
             distribution[count - 1] *= off_probability;
         }
     }
-    distribution[..distribution.len().div_ceil(2)].iter().sum()
+    distribution.iter().take(distribution.len().div_ceil(2) + extra_count).sum()
 }
 
 #[cfg(test)]
@@ -94,8 +99,9 @@ mod tests {
 
     #[test]
     fn minority_probability_matches_the_binomial_distribution() {
-        assert_eq!(compute_minority_probability([0.5; 9].into_iter()), 0.5);
-        assert_eq!(compute_minority_probability([0.5; 4].into_iter()), 11.0 / 16.0);
-        assert_eq!(compute_minority_probability([0.0, 1.0, 0.25].into_iter()), 0.25);
+        assert_eq!(compute_minority_probability([0.5; 9].into_iter(), 0), 0.5);
+        assert_eq!(compute_minority_probability([0.5; 4].into_iter(), 0), 11.0 / 16.0);
+        assert_eq!(compute_minority_probability([0.5; 9].into_iter(), 2), 466.0 / 512.0);
+        assert_eq!(compute_minority_probability([0.0, 1.0, 0.25].into_iter(), 0), 0.25);
     }
 }
