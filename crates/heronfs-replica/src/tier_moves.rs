@@ -6,11 +6,12 @@
 use std::time::Duration;
 
 use heronfs_proto::replica::SegmentFlags;
-use heronfs_proto::{BootTime, ChunkBitmap, MAX_COPIES, SegmentId};
-use heronfs_ring::{SWARM_PEERS_PER_SIDE, View};
+use heronfs_proto::{BootTime, ChunkBitmap, MAX_COPIES, RingKey, SegmentId};
+use heronfs_ring::{PeerInfo, SWARM_PEERS_PER_SIDE, View};
 
 use crate::ReplicaControl;
 use crate::backoff::Deadline;
+use crate::drop::take_chunks;
 use crate::plan::rank::PeerClass;
 use crate::plan::tier::select_tier_move;
 use crate::segment::Segment;
@@ -138,14 +139,36 @@ impl ReplicaControl {
             return false;
         }
         let members = Vec::from_iter(swarm.list_members().map(|peer| &**peer));
-        let holders = Vec::from_iter(census.list_holders().map(|holder| holder.peer));
-        let tier_move =
-            select_tier_move(key, self.estimate_bytes(census.known), &members, &holders);
-        let Some(receiver) =
-            tier_move.filter(|it| it.mover.peer_id() == local.peer_id()).map(|it| it.receiver)
-        else {
-            return false;
-        };
+        // After an upload with slow targets, the chunks of a segment have different holders.
+        let mut remaining = segment.held;
+        while remaining != 0 {
+            let bit = take_chunks(remaining, 1);
+            let select_alike = |held: ChunkBitmap| if held & bit != 0 { held } else { !held };
+            remaining &= !census
+                .list_holders()
+                .fold(ChunkBitmap::MAX, |all, it| all & select_alike(it.state.held));
+            let holders = census.list_holders().filter(|holder| holder.state.held & bit != 0);
+            let holders = Vec::from_iter(holders.map(|holder| holder.peer));
+            if select_tier_move(key, self.estimate_bytes(census.known), &members, &holders)
+                .is_some_and(|it| {
+                    it.mover.peer_id() == local.peer_id()
+                        && self.can_receive_move(view, key, &members, it.receiver)
+                })
+            {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Returns whether `receiver`, one of the `members` of the swarm of `key`, can take a copy now.
+    fn can_receive_move(
+        &self,
+        view: &View,
+        key: RingKey,
+        members: &[&PeerInfo],
+        receiver: &PeerInfo,
+    ) -> bool {
         // A receiver that is a member only while others are absent would pass the copy on each morning.
         let distance = receiver.get_positions().measure_distance(key);
         let position = members.iter().take_while(|it| it.peer_id() != receiver.peer_id()).count();

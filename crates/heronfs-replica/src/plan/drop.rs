@@ -149,8 +149,11 @@ fn select_receivable(context: &Context<'_>) -> ChunkBitmap {
 fn rank_holders<'a>(context: &Context<'a>) -> Vec<Replica<'a>> {
     let census = &context.census;
     let mut ranking = context.create_ranking(RankPurpose::Keep);
+    let worst_tier = census.list_holders().map(|holder| holder.peer.get_availability_tier()).max();
     for holder in census.list_holders() {
-        let is_partial = holder.state.held != census.known;
+        // A partial copy on a better tier is worth more than a whole one on a worse tier.
+        let is_partial = holder.state.held != census.known
+            && Some(holder.peer.get_availability_tier()) == worst_tier;
         // The return that causes a surplus can also make a guest, whose flag arrives later.
         let is_guest =
             holder.state.flags.is_guest || !context.swarm.contains(holder.peer.peer_id());

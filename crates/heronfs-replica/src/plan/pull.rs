@@ -6,7 +6,7 @@ use heronfs_proto::ring::PeerInfo;
 use heronfs_proto::transfer::TrafficClass;
 use heronfs_proto::{BootTime, ChunkBitmap, MIN_COPIES};
 
-use super::rank::{PeerClass, RankPurpose, Ranking, compute_rendezvous_hash};
+use super::rank::{BEST_TIER_COPY_COUNT, PeerClass, RankPurpose, Ranking, compute_rendezvous_hash};
 use super::{Context, Schedule, drop, fill};
 use crate::ReplicaConfig;
 use crate::counts::CopyCounts;
@@ -295,6 +295,12 @@ impl<'a> Planner<'a> {
         let Context { now, census, view, swarm, subscriber, .. } = self.context;
         let segment_bytes = self.context.estimate_segment_bytes();
         let mut ranking = self.context.create_ranking(RankPurpose::Pull);
+        let best_tier = ranking.get_best_tier();
+        let best_replicas =
+            census.replicas.iter().filter(|it| it.peer.get_availability_tier() <= best_tier);
+        let best_counts: CopyCounts =
+            best_replicas.map(|it| it.state.held | it.state.pulling).collect();
+        let lacks_best_tier = deficit & best_counts.select_below(BEST_TIER_COPY_COUNT as u8) != 0;
         for peer in swarm.list_members() {
             let peer_id = peer.peer_id();
             let state = census.get_state(peer_id);
@@ -307,8 +313,11 @@ impl<'a> Planner<'a> {
             let is_willing = is_repair || !state.flags.is_guest;
             if is_able && is_willing && deficit & !(state.held | state.pulling) != 0 {
                 // A fill gets 1% of a busy downlink, which costs more than a further partial holder.
-                let is_holder =
-                    state.held | state.pulling != 0 && (is_repair || !peer.downlink_busy);
+                // So does a copy that would then move to a better tier.
+                let is_costly = peer.downlink_busy
+                    || lacks_best_tier
+                        && best_tier.is_worth_move_from(peer.get_availability_tier());
+                let is_holder = state.held | state.pulling != 0 && (is_repair || !is_costly);
                 // A repaired copy is surplus when the absent holders return, so it may become a guest.
                 let is_preferred = is_repair || swarm.is_placement_member(peer_id);
                 ranking.add_receiver(peer, segment_bytes, is_preferred, is_holder, 1.0);

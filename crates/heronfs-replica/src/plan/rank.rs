@@ -2,7 +2,7 @@
 
 use heronfs_proto::ring::PeerInfo;
 use heronfs_proto::{
-    AvailabilityTier, CHUNKS_PER_SEGMENT, ChunkSize, Contact, PeerId, RingKey, mix_hash,
+    AvailabilityTier, CHUNKS_PER_SEGMENT, ChunkSize, Contact, MAX_COPIES, PeerId, RingKey, mix_hash,
 };
 use heronfs_ring::SWARM_PEERS_PER_SIDE;
 
@@ -208,6 +208,15 @@ impl<'a> Ranking<'a> {
         Some((candidate.peer, self.get_effective_tier(candidate)))
     }
 
+    /// Returns the best availability tier in the swarm.
+    pub(crate) fn get_best_tier(&self) -> AvailabilityTier {
+        self.tier_range.0
+    }
+
+    fn count_copies(&self) -> usize {
+        self.tier_copy_counts[AvailabilityTier::ALL.len() - 1]
+    }
+
     fn find_best_position(&self) -> Option<usize> {
         (0..self.candidates.len()).min_by_key(|&it| self.get_sort_key(&self.candidates[it]))
     }
@@ -222,7 +231,10 @@ impl<'a> Ranking<'a> {
         // Copies that share a zone can fail together, so the tier then also ranks those in other zones.
         let best_count = self.tier_copy_counts[self.tier_range.0.get_index()];
         let shared_count = if candidate.zone_copy_count == 0 { self.shared_zone_count } else { 0 };
-        let is_needed = best_count - shared_count < BEST_TIER_COPY_COUNT;
+        // A writer's spare targets may replace the best tier, and a holder may have only some chunks.
+        let is_needed = best_count - shared_count < BEST_TIER_COPY_COUNT
+            || self.count_copies() >= usize::from(MAX_COPIES)
+            || self.purpose == RankPurpose::Keep;
         // The peers that are mostly off have the most free space, and would often get both other copies.
         let (second_worst, worst) = (AvailabilityTier::OFTEN_OFF, self.tier_range.1);
         if has_space && is_needed {
@@ -239,7 +251,7 @@ impl<'a> Ranking<'a> {
     fn get_sort_key(&self, candidate: &Candidate<'_>) -> impl Ord + use<> {
         let Candidate { peer, penalty, host_copy_count, zone_copy_count, score } = *candidate;
         // Whatever its tier, a zone gets two copies or half of them, so its loss leaves the others.
-        let copy_count = self.tier_copy_counts[AvailabilityTier::ALL.len() - 1] + 1;
+        let copy_count = self.count_copies() + 1;
         let zone_excess = (usize::from(zone_copy_count) + 1).saturating_sub(2.max(copy_count / 2));
         // A second copy in a zone, or a worse tier, costs less than a pull at the floor of storm control.
         let is_throttled = self.purpose == RankPurpose::Pull && peer.downlink_busy;

@@ -92,6 +92,18 @@ fn peers_that_are_mostly_off_get_one_copy_at_most() {
 }
 
 #[test]
+fn spare_targets_of_an_upload_are_on_the_best_tier() {
+    let mut cluster = Cluster::new(1, 20);
+    for peer in &mut cluster.peers[..9] {
+        peer.info.availability_tier = Some(AvailabilityTier::ALWAYS_ON);
+    }
+    cluster.start_all();
+    for segment_id in (0..100).map(create_segment_id) {
+        assert_eq!(count_below(&cluster.list_placement(segment_id)[6..9], 9), 3);
+    }
+}
+
+#[test]
 fn best_tier_keeps_its_last_space_for_the_first_copies_of_later_segments() {
     for (used_percent, expected_count) in [(50, 4), (60, 3), (70, 2), (80, 1), (86, 0)] {
         let placements = place_segments(|index, info| {

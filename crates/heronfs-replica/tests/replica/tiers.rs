@@ -61,6 +61,43 @@ fn copies_move_once_until_four_are_on_the_best_tier() {
     }
 }
 
+/// Starts with one segment, of which the first peers, and then those after [`SERVERS`], have the given chunks.
+fn start_with_partial_holders(server_chunks: &[u64], other_chunks: &[u64]) -> Cluster {
+    let mut cluster = Cluster::new(1, PEER_COUNT);
+    for (index, &chunks) in (0..).zip(server_chunks).chain((SERVERS.end..).zip(other_chunks)) {
+        cluster.peers[index].disk.insert(create_segment_id(0), chunks);
+    }
+    for peer in &mut cluster.peers[SERVERS] {
+        peer.info.availability_tier = Some(AvailabilityTier::ALWAYS_ON);
+    }
+    cluster.start_all();
+    cluster
+}
+
+fn find_min_server_count(cluster: &Cluster) -> usize {
+    let bitmaps = cluster.peers[SERVERS].iter().filter_map(|it| it.disk.get(&create_segment_id(0)));
+    let count_copies = |bit| bitmaps.clone().filter(|&held| held >> bit & 1 == 1).count();
+    (0..CHUNK_COUNT).map(count_copies).min().unwrap()
+}
+
+#[test]
+fn each_chunk_of_a_scattered_segment_gets_four_copies_on_the_best_tier() {
+    let (low, high) = (0x0f, 0xf0);
+    let mut cluster =
+        start_with_partial_holders(&[low, low, high, high], &[[low; 4], [high; 4]].concat());
+    cluster.advance_time(seconds(600));
+    assert_eq!((find_min_server_count(&cluster), cluster.pull_count), (4, 2 * CHUNK_COUNT));
+    cluster.assert_copy_count(create_segment_id(0), 6);
+}
+
+#[test]
+fn surplus_leaves_partial_copies_on_the_best_tier() {
+    let mut cluster = start_with_partial_holders(&[0xff, 0xff, 0xff, 0x0f, 0xf0], &[0xff; 3]);
+    cluster.advance_time(seconds(20));
+    cluster.assert_copy_count(create_segment_id(0), 6);
+    assert_eq!(find_min_server_count(&cluster), 4);
+}
+
 #[test]
 fn each_peer_gives_up_two_mebibytes_a_second_at_most() {
     let (mut cluster, _) = start_with_new_setting(1000);
