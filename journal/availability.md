@@ -3,6 +3,7 @@
 The design assumes that a random fifth of the peers leaves over ten minutes. Power policies switch the same machines off in the same
 minute, and more of them on weekends. A Monte Carlo model predicted hundreds of unavailable files, so the simulator got the same
 scenarios with the product's code. [simulator.md](../docs/architecture/simulator.md#outages-of-a-campus-with-habits) defines them and their figures.
+[availability-tiers.md](availability-tiers.md) has the remedy and its results.
 
 **The classes of peers are assumptions.** They were chosen to give 20% of the peers off on a weeknight, 43% on a weekend and 60% on a
 holiday. No campus was measured.

@@ -1,0 +1,69 @@
+# Availability tiers
+
+[availability.md](availability.md) showed that a weekend makes hundreds of files unavailable in 0.2.0. [The architecture page](../docs/architecture/availability.md)
+has the design. **The classes of peers are assumptions;** no campus was measured.
+
+## Results
+
+Simulated with `heronfs-sim campus outage KIND`: 4,000 peers, 24,000 files, 200 volumes, and the setting on the 35% that are always on. Each value is one seed.
+
+| scenario | 0.2.0 | with tiers | target |
+|---|---|---|---|
+| Weeknight, expected files | 0.31 | 0.00017, 0.00016, 0.00012 | 0.01 |
+| Weekend: files, volumes, repair | 254, 0, 10.7 TB | 0 (0.007 expected if instant), 0, 0.067 TB | 1, 0, 0.2 TB |
+| Its return settles | not run | 89 s, with no later pull or drop | 900 s |
+| Holiday: expected files; settles | 1,600; 23 minutes (modelled) | 2.6, 3.1; 658 s, 871 s | 20; 900 s |
+| Weeknight and 4 buildings, expected files | 10.1 | 0.03, 0.67, 0.13 | 1 |
+| Random night, expected files; moves | 0.039 | 0.035, 0.076, 0.022; none | 0.2; none |
+| Power cut, **1,000 peers** and 6,000 files: files; volumes | | 1, 0, 0; **11, 3, 12** | 1.25; 5 |
+
+The power cut's 8 hours are compressed to 20 minutes, and its full-size run was not finished. Three further runs with 20 files had 0, 2 and 9 unavailable volumes,
+exactly those with under 7 running voters, and expected 2.8, 4.0 and 4.5. The counts vary that much because neighboring groups share voters.
+The rows ran on successive commits: the weeknight, the weekend and the first holiday before the last three changes of the rank below, and none after the last.
+
+Measured: `testbed/mass-failure` lost no volume and no file in seeds 1 to 5, against 26 of 100 volumes in 0.2.0. In a cluster of 24 processes that 0.2.0 had written, nothing
+moved while 4 peers had that release. After their upgrade, 2,611 chunks moved in 180 s, and then none. Counts stayed at 5 or 6, and `fsck --only-always-on`
+went from 24 unreadable files and 2 indexes to none. With `--timeout 10m`, `cat`, `put`, and a mount's read, write and listing waited 150 s for all peers to return, and were correct.
+
+## Twelve weeks, and the costs
+
+Modelled with `heronfs-sim campus weeks`, before the last three changes of the rank. Ranges are over 3 seeds, and 8 in the first row. Files are expected values if the outage
+were instant, which bounds a real one.
+
+| campus | first pass, TB | moves in the worst week, TB | weekend files | holiday files |
+|---|---|---|---|---|
+| With the setting | 0 | 1.0-1.7 | 0.02-1.3 | 19-143 |
+| Upgraded: written without tiers | 106-108 | 1.1-1.9 | 0.03-0.18 | 28-271 |
+| The same without any setting | 50-56 | 2.6-**3.7** | 0.13-0.62 | 304-779 |
+| Written on day one, with the setting also on 10% of the other peers | 28-30 | 1.5-2.6 | 0.04-0.19 | 39-223 |
+| 15% always on | 0 | 1.5-1.7 | 6.5-12 | 3,000-3,400 |
+| Disks of 200 GB instead of 360 | 0 | 0.6-1.1 | 3-114 | 450-1,860 |
+| No habits | 0 | 0 | 15, as on any night | 15 |
+
+After these weeks, the power cut has 2 to 10 files, so it misses its target in some rings. The peer with the largest first pass gives up 127 GB, which takes 17 hours.
+
+**Fast readers.** A file has 58 distinct holders among 4,000 peers with and without tiers, and 42 instead of 49 among 160. The always-on peers have about twice their
+share of the copies (calculated), and of the reads.
+
+## What each part gains
+
+| without | effect (modelled) |
+|---|---|
+| Moves, after an upgrade | 468-694 weekend files instead of 0.03-0.18, and 14-15 TB of repair a week instead of 0.1-0.3 |
+| Moves, with the setting from the start | 0.11-1.4 weekend files instead of 0.02-0.12 |
+| The guard, on a campus without habits | 13 TB of moves a week, and disks at 85% instead of 38% (one seed) |
+| The space limits, with 200 GB | 71-280 weekend files instead of 3-114. With 360 GB they change little. |
+
+## Decisions
+
+- **The guard is a ratio of variances.** A fixed standard deviation of 5 nights would take the noise of a one-week history, scaled to 28 nights, for habits (calculated: 5.8).
+- **A move reuses the guest flag.** That covers partial drops, lost messages and a target of 3 copies without a new message.
+- **Luck moved too much.** The first rule moved 3.9 TB a week without settings, and 7 TB in the worst week: a peer that is usually on has a perfect month 4 times in 10, attracts
+  copies, and is demoted. A segment that lacks only one copy, and has it one tier lower, now stays: 1.9-2.3 TB a week, and with settings 0.8-1.2 instead of 2.5. Not kept: requiring
+  two such copies (2.7-3.0 TB), and promotion by 56 nights (2.7-3.0 TB). Both have fewer outages without settings.
+- **Four buildings missed the target on average,** with 0.7-1.4 files over all choices of buildings. Ranking by tier where the best copies share a zone gained a tenth, less than I expected.
+  The larger cause was that the emptiest disks are those that are mostly off, so they often got both other copies. Allowing them one gave 0.4-1.0 in 6 seeds.
+- **Uploads with slow targets scatter a segment.** Spare targets were then of any tier, a surplus dropped partial copies first, and moves counted a partial holder as whole.
+  All three now go by the tier for each chunk. Only unit tests cover that.
+- **A mass absence counts long absences,** so its threshold can be a fifth. A third alone would miss a ninth of the neighborhoods on a weekend of 43% (calculated).
+  Peers that are reinstalled with new IDs look absent too, so a fifth of the campus at once delays the refill to 18 days.
