@@ -68,7 +68,9 @@ impl HostCache {
 
     /// Returns the bytes per second that the network can deliver.
     pub(super) fn estimate_link_rate(&self) -> f64 {
-        let rate = self.host.get_link_capacity().max(self.exchange.get_link_rate()) as f64;
+        // Only a peer measures the whole link.
+        let capacity = Some(self.host.get_link_capacity()).filter(|&capacity| capacity > 0);
+        let rate = capacity.unwrap_or_else(|| self.exchange.get_link_rate()) as f64;
         let is_measured = rate > 0.0 && self.counters.lock().miss_bytes >= MIN_MEASURED_BYTES;
         if is_measured { rate } else { rate.max(DEFAULT_LINK_RATE) }
     }
