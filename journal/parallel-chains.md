@@ -41,11 +41,13 @@ a holder for slow, and each replacement loaded another shared link. It now divid
 | 120 peers, before | 1.95 | 8 |
 | 120 peers | 1.45 | 0 |
 | 200 peers | 1.36 | 0 |
+| 120 peers, through the mount | 1.62 | 0 |
+| 120 peers, from a pipe | 1.73 | 3 |
 
 Leaving out a shared holder would remove that bound, but acknowledge a whole segment with 5 copies. It was not built.
 
 A power-off during a 1 GiB write gave 4.52. The dead holder had not relayed the reports of three disks, which were then taken for slow, and one spare belonged to another chain. No disk
-is now judged just after a bypass, and idle spares come first.
+is now judged just after a bypass, and idle spares come first, which gave 2.88.
 
 ## Results
 
