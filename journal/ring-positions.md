@@ -1,0 +1,71 @@
+# Ring positions of large peers, and several disks
+
+A peer with one position is in the swarms of 20/N of the keys, whatever its capacity. With 10 of 200 peers 50 times larger, the first write was refused at
+28% of the capacity, with the servers at 5 to 8%. The target was 75%, while any two peers can still fail.
+
+## One ID or one for each position
+
+| option | verdict |
+|---|---|
+| One identity for each position, all with one host ID: several peers in one process | No protocol changes. But every place that counts peers would have to count owners instead: acknowledgements, witnesses, evictions, `fsck`, voters, quorums and seals. Clients of 0.2.0 count peer IDs, so they would acknowledge three copies on one server. Each identity also needs its own certificate, connections and store. Not built. |
+| One ID, and one `Ring` for each position | Counts once, but probes and connections would be duplicated for each pair of windows, and replica control would need a merged view anyway. Not built. |
+| Extra positions that displace no peer, so that routing stays on IDs | A swarm would grow with the servers, to about 60 members if 5% of the peers are 50 times larger (computed). |
+| A quota of extra positions in each swarm | Two members can then have any number of skipped servers between them, so they are no longer neighbors. Found on paper. |
+| One ID and one `Ring`; positions are derived from the ID and an index | Chosen. `View` and `Swarm` yield peers, so no code that counts was changed. A message states one byte, and a peer cannot choose its positions. |
+
+The swarm is the 10 nearest peers clockwise and then the 10 nearest others counterclockwise. The first sketch alternated between the sides and skipped repeats. Its
+ends can move backwards as the key advances, so the keys of one position were no interval, which the gossip subscription needs. Without repeats both equal the old swarm.
+
+A large peer subscribes to all of its ranges at every neighbor. Subscribing only to the window that they share would miss a neighbor that is a guest at another position,
+because a neighbor does not register as a guest. The ranges cost 16 bytes each.
+
+Three things that were global became per position, because they otherwise grow with the square of the positions or starve: the exchange of neighbor lists, the sweep after a
+failure, and the delay of moves after a join. The threshold of a mass loss grows with the positions, or an ordinary night would keep a server's view unstable.
+
+## How many positions
+
+Against the median capacity, a server of 50 would take 50 positions, and a ring whose peers are mostly tiny would give every other peer the maximum. Against the mean, the
+extra positions of the ring number at most its peers. A view favors large peers, so each position in it is weighted by the inverse of its owner's positions. The first 40
+neighbors may include no server at all, so one step multiplies the positions by at most 4.
+
+A model without messages calls the product's choice, swarms and rank, and stores full segments on workstations of 64 GiB until one is refused
+(`cargo test -p heronfs-replica --test replica -- --ignored --nocapture used_capacity`). The table has the used capacity: the median, and the worst seed.
+
+| peers; servers × factor | seeds | one position | chosen | twice the positions | weight divided by the positions |
+|---|---|---|---|---|---|
+| 200; none | 10 | 81%, 70% | the same | the same | the same |
+| 200; 10 × 20 | 10 | 47%, 42% | 89%, 89% | 89%, 89% | 89%, 87% |
+| 200; 10 × 50 | 20 | 26%, 21% | **90%, 82%** | 90%, 90% | 90%, 75% |
+| 200; 10 × 100 | 10 | 15%, 14% | 90%, 88% | 90%, 90% | 89%, 88% |
+| 200; 40 × 10 | 10 | 54%, 37% | 89%, 80% | 90%, 90% | 89%, 81% |
+| 200; 2 × 50 | 10 | 56%, 50% | 80%, 68% | 79%, 68% | 75%, 64% |
+| 40; 4 × 50 | 10 | 21%, 19% | 90%, 87% | 90%, 87% | 90%, 87% |
+| 1,000; 50 × 50 | 3 | 22%, 21% | 89%, 89% | 89%, 89% | 89%, 84% |
+| 4,000; none | 1 | 68% | the same | the same | the same |
+| 4,000; 200 × 50 | 1 | 21% | 89% | 89% | 85% |
+| 4,000; 20 × 200 | 1 | 34% | 65% | 65% | 60% |
+
+Uploads stop at 90%. The first column reproduces the 83%, 48% and 28% that real peers had. Twice the positions help only the worst seeds, and double a server's costs.
+I expected that a server's weight in the rank must be divided by its positions. That was worse in every row: with the whole weight servers fill first, which keeps the
+workstations free for the swarms that have few servers. With 4 servers among 40 peers, the last files get fewer than 6 copies: 4.7 on average.
+
+Giving up positions when the capacity falls was rejected. A surplus costs only gossip, and a disk that its owner fills every day would move half of its data every day.
+
+MEASUREMENTS
+
+## Usable space
+
+The sum of the free space promised 3.5 times what the cluster above accepted. `estimate_usable_bytes` instead fills a model of the ring in 64 steps, until a swarm has
+space on fewer than 3 members. With weights in proportion to the free space it predicted 19,600 files where 25,600 were stored, so it now uses the weights of the rank.
+`df` applies it to the window of one seed, as a ring of its own.
+
+## Several disks
+
+| option | verdict |
+|---|---|
+| One `Store` over several directories | Its queue, its threads and its detection of a hang would still be shared, so one hung disk would stop all. |
+| One `Store`, queue and set of threads for each directory, behind one inventory | Chosen. The store gained one method. |
+| Whole segments on one disk | A reader of one file would use one disk at a time. Chunks are spread instead, and a failure leaves partial holders, which the rank refills first. |
+| Reopening a replaced disk while the peer runs | Not built. A restart takes a second and repairs nothing. |
+
+A failed disk's chunks are withdrawn in memory and get no marker, because the disk may hang. So they are no source for a repair, whereas the only disk of a peer stays one.
