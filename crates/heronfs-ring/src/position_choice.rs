@@ -1,8 +1,8 @@
 //! How many positions a peer takes.
 //!
 //! One position is in the swarms of 20/N of the keys, and the mean peer stores 6/N of the data. So a
-//! position can fill about three times the mean capacity. A larger peer takes one for each multiple of
-//! that mean, which at most doubles the positions of the ring.
+//! position can fill about three times the mean capacity. A larger peer takes two for each multiple of
+//! that mean, which at most triples the positions of the ring.
 
 use std::time::Duration;
 
@@ -10,8 +10,11 @@ use heronfs_proto::MAX_POSITION_COUNT;
 
 use crate::{PeerInfo, SWARM_PEERS_PER_SIDE, View};
 
-/// A peer that would need fewer positions keeps one.
-const MIN_LARGE_COUNT: usize = 3;
+/// A peer below this multiple of the mean capacity keeps one position.
+const MIN_LARGE_RATIO: u64 = 3;
+/// The positions for each multiple of the mean capacity. With one, some swarms have no large member
+/// by chance, and are full early (`journal/ring-positions.md`).
+const POSITIONS_PER_MEAN_CAPACITY: f64 = 2.0;
 /// With one position for this many peers of the ring, a peer is in nearly every swarm.
 const PEERS_PER_POSITION: usize = 4;
 /// One step multiplies the positions by at most this. A few dozen neighbors may include no other large
@@ -63,9 +66,7 @@ pub fn settle_positions(peers: &mut [PeerInfo], max_count: u8) {
     // Without a passing of time the numbers only grow, so this ends.
     loop {
         let previous = peers.to_vec();
-        for peer in
-            peers.iter_mut().filter(|it| it.capacity_bytes / MIN_LARGE_COUNT as u64 >= min_bytes)
-        {
+        for peer in peers.iter_mut().filter(|it| it.capacity_bytes / MIN_LARGE_RATIO >= min_bytes) {
             let needed_count =
                 View::from_peers(peer.clone(), previous.clone()).count_needed_positions();
             let choice =
@@ -90,8 +91,9 @@ impl View {
             capacity_sum += share * peer.capacity_bytes.min(local.capacity_bytes) as f64;
         }
         let ratio = local.capacity_bytes as f64 * share_sum / capacity_sum.max(1.0);
-        let count = (ratio as usize).min(peer_count / PEERS_PER_POSITION);
-        match count >= MIN_LARGE_COUNT && peer_count > 2 * SWARM_PEERS_PER_SIDE {
+        let count =
+            ((POSITIONS_PER_MEAN_CAPACITY * ratio) as usize).min(peer_count / PEERS_PER_POSITION);
+        match ratio >= MIN_LARGE_RATIO as f64 && peer_count > 2 * SWARM_PEERS_PER_SIDE {
             true => count.min(MAX_POSITION_COUNT.into()),
             false => 1,
         }

@@ -81,7 +81,7 @@ fn ten_servers_among_200_peers_fill_three_quarters_of_the_capacity() {
 fn used_capacity_of_other_rings() {
     for (peer_count, server_count, factor, seed_count) in [
         (200, 0, 1, 10),
-        (200, 10, 50, 20),
+        (200, 10, 50, 200),
         (200, 10, 20, 10),
         (200, 10, 100, 10),
         (200, 40, 10, 10),

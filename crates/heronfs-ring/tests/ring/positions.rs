@@ -165,7 +165,7 @@ fn only_a_peer_far_above_the_mean_capacity_takes_more_positions() {
     assert!(is_single(&choose_positions((0..50).map(|_| 0))));
     let counts = choose_positions((0..200).map(|index| if index < 10 { 50_000 } else { 1000 }));
     assert!(
-        is_single(&counts[10..]) && counts[..10].iter().all(|it| (10..=25).contains(it)),
+        is_single(&counts[10..]) && counts[..10].iter().all(|it| (19..=50).contains(it)),
         "{counts:?}"
     );
     // A false capacity neither takes more than the limit nor keeps an honest server from growing.
