@@ -6,7 +6,6 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -36,6 +35,8 @@ type Completion = Box<dyn FnOnce() + Send>;
 type WriteFunction = Box<dyn FnOnce(&WriteTransaction) -> StorageResult<Completion> + Send>;
 type ReadFunction = Box<dyn FnOnce(ReadTransaction) -> StorageResult<Completion> + Send>;
 type JobResult = StorageResult<Vec<Completion>>;
+/// The operations of a job that have yet to run, or `None` while they run and after one has failed.
+type RemainingOperations = Arc<Mutex<Option<Vec<Operation>>>>;
 
 /// The value of an operation, once its job has finished. If the job fails, all groups end.
 #[derive(Debug)]
@@ -104,11 +105,10 @@ impl Operation {
 /// another thread continue the service.
 pub struct DatabaseJob {
     handle: SharedHandle,
-    operations: Vec<Operation>,
+    operations: RemainingOperations,
     /// Present if the job compacts this file after `operations`.
     compacted_backend: Option<WriteBehindBackend>,
     number: u64,
-    has_written: Arc<AtomicBool>,
     result: Arc<Mutex<Option<JobResult>>>,
 }
 
@@ -118,9 +118,10 @@ impl DatabaseJob {
     pub fn run(self) -> IndexInput {
         let mut result = Ok(Vec::new());
         if let Some(handle) = &*self.handle.read() {
-            result = run_operations(handle, self.operations);
+            let operations = self.operations.lock().take().expect("a job runs once");
+            result = run_operations(handle, operations);
             // While `handle` is locked, so that whoever closes the database sees it.
-            self.has_written.store(result.is_ok(), Ordering::Relaxed);
+            *self.operations.lock() = result.is_ok().then(Vec::new);
         }
         if let Some(backend) = self.compacted_backend.filter(|_| result.is_ok()) {
             let compact = || self.handle.write().as_mut().map_or(Ok(()), compact_file);
@@ -186,8 +187,7 @@ struct RunningJob {
     kind: JobKind,
     start: BootTime,
     group_keys: BTreeSet<RingKey>,
-    /// Whether its operations have succeeded.
-    has_written: Arc<AtomicBool>,
+    operations: RemainingOperations,
     result: Arc<Mutex<Option<JobResult>>>,
 }
 
@@ -257,14 +257,15 @@ impl JobQueue {
         pending
     }
 
-    /// Returns the queued writes and a checkpoint without a log, unless they follow a job that has failed
-    /// or has not run.
+    /// Returns the writes that have not run and a checkpoint without a log, unless a write has failed.
+    /// Requires that no job can start any more.
     pub(super) fn take_final_writes(&mut self) -> Option<Vec<Operation>> {
         self.push_checkpoint(None);
-        self.writes.retain(|operation| !matches!(operation, Operation::Read(_)));
-        let mut write_jobs = self.running.iter().filter(|job| job.kind != JobKind::Read);
-        let is_complete = write_jobs.all(|job| job.has_written.load(Ordering::Relaxed));
-        is_complete.then(|| std::mem::take(&mut self.writes))
+        let write_job = self.running.iter().find(|job| job.kind != JobKind::Read);
+        let mut writes = write_job.map_or(Some(Vec::new()), |job| job.operations.lock().take())?;
+        writes.append(&mut self.writes);
+        writes.retain(|operation| !matches!(operation, Operation::Read(_)));
+        Some(writes)
     }
 
     pub(super) fn push_read(&mut self, operation: Operation, group_key: Option<RingKey>) {
@@ -295,10 +296,9 @@ impl JobQueue {
         self.last_number += 1;
         let job = DatabaseJob {
             handle: handle.clone(),
-            operations,
+            operations: Arc::new(Mutex::new(Some(operations))),
             compacted_backend: None,
             number: self.last_number,
-            has_written: Arc::default(),
             result: Arc::default(),
         };
         self.running.push(RunningJob {
@@ -306,7 +306,7 @@ impl JobQueue {
             kind,
             start: now,
             group_keys,
-            has_written: job.has_written.clone(),
+            operations: job.operations.clone(),
             result: job.result.clone(),
         });
         self.new_jobs.push_back_mut(job)

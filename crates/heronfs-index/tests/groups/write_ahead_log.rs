@@ -329,6 +329,21 @@ fn running_voter_saves_the_content_of_a_damaged_or_deleted_log() {
 }
 
 #[test]
+fn voter_saves_the_content_of_a_deleted_log_while_a_write_job_waits_for_its_thread() {
+    let mut cluster = Cluster::with_group(14, 3);
+    let voters = cluster.list_voters();
+    cluster.peers[voters[2]].max_job_delay = seconds(100_000);
+    cluster.write(voters[0], "earlier").unwrap();
+    cluster.run_for(seconds(4));
+    cluster.peers[voters[2]].max_job_delay = seconds(0);
+    cluster.peers[voters[2]].storage.replace_log(&[]);
+    let _ = cluster.write(voters[0], "later");
+    cluster.wait_until_settled(3);
+    assert_eq!(cluster.snapshot_page_count, 0);
+    assert!(list_names_on_disk(&mut cluster, voters[2]).contains("earlier"));
+}
+
+#[test]
 fn voter_that_is_short_of_space_postpones_no_write() {
     let mut cluster = Cluster::with_group(9, 4);
     let storage = cluster.peers[cluster.list_voters()[3]].storage.clone();
