@@ -5,6 +5,7 @@ mod file;
 mod log_file;
 mod memory;
 mod reserve;
+mod salvage;
 mod write_behind;
 
 use std::io;
@@ -14,10 +15,12 @@ pub(crate) use checksummed::{ChecksummedBackend, ReadAhead, is_read_error};
 pub use file::FileStorage;
 use heronfs_proto::consensus::AcceptedWrites;
 pub(crate) use log_file::{
-    Frame, LOG_BYTES, LOG_PAGE_COUNT, LogFile, LogMarker, count_frame_pages, read_frames,
+    Frame, LOG_BYTES, LOG_PAGE_COUNT, LogContent, LogFile, LogMarker, count_frame_pages,
+    read_frames,
 };
 pub use memory::MemoryStorage;
 use redb::StorageBackend;
+pub use salvage::SalvageError;
 pub(crate) use write_behind::WriteBehindBackend;
 
 const PAGE_BYTES: usize = 4096;

@@ -28,9 +28,10 @@ pub use self::jobs::{DatabaseJob, MAX_DATABASE_JOB_COUNT};
 pub(crate) use self::jobs::{FinishedJob, JobKind, Pending};
 use self::jobs::{JobQueue, Operation, SharedHandle, run_operations};
 pub(crate) use self::syncs::SyncNumber;
-use self::syncs::{Syncs, replay_log};
+use self::syncs::{OnLogDefect, Syncs, replay_log};
 use crate::IndexStorage;
 use crate::backend::{ChecksummedBackend, ReadAhead, WriteBehindBackend, is_read_error};
+use crate::store::Store;
 
 /// The limit of redb's page cache. Chunk reads displace the file from the kernel's cache, and a
 /// miss then waits behind them (`journal/index-disks.md`).
@@ -70,25 +71,52 @@ pub(crate) fn is_unreadable(error: &StorageError) -> bool {
     matches!(error, StorageError::Database(redb::Error::Io(error)) if is_read_error(error))
 }
 
-fn create_handle(backend: WriteBehindBackend) -> StorageResult<redb::Database> {
+/// Returns the database in `backend` as of its last checkpoint.
+fn create_handle(backend: &WriteBehindBackend) -> StorageResult<redb::Database> {
     let mut builder = Builder::new();
     builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
-    let handle = builder.create_with_backend(backend.clone()).map_err(convert_error)?;
-    replay_log(&handle, &backend.file)?;
-    Ok(handle)
+    builder.create_with_backend(backend.clone()).map_err(convert_error)
 }
 
-/// Calls `read` on the existing database in `storage`, and leaves its files unchanged. redb writes
-/// when it opens a database, and so do the repair and the replay after a crash. That stays in memory.
+/// Opens the existing database in `storage` as of its last checkpoint, and leaves its files unchanged. redb
+/// writes when it opens a database, and so do the repair and the replay after a crash. That stays in memory.
+fn open_without_writes(
+    storage: &dyn IndexStorage,
+) -> StorageResult<(redb::Database, WriteBehindBackend)> {
+    let file = ChecksummedBackend::new(storage.open_read_only().map_err(convert_error)?);
+    let backend = WriteBehindBackend::new(file).map_err(convert_error)?;
+    backend.stop_flushes();
+    Ok((create_handle(&backend)?, backend))
+}
+
+/// Calls `read` on the existing database in `storage`, and leaves its files unchanged.
 pub(crate) fn read_without_writes<T>(
     storage: &dyn IndexStorage,
     read: impl FnOnce(&ReadTransaction) -> StorageResult<T>,
 ) -> StorageResult<T> {
-    let file = ChecksummedBackend::new(storage.open_read_only().map_err(convert_error)?);
-    let backend = WriteBehindBackend::new(file).map_err(convert_error)?;
-    backend.stop_flushes();
-    let handle = create_handle(backend)?;
+    let (handle, backend) = open_without_writes(storage)?;
+    replay_log(&handle, &backend.file, OnLogDefect::Fail)?;
     read(&handle.begin_read().map_err(convert_error)?)
+}
+
+/// Returns whether the existing state file in `storage` has the log of any group. No frame changes that.
+pub(crate) fn has_group_log(storage: &dyn IndexStorage) -> StorageResult<bool> {
+    let (handle, _) = open_without_writes(storage)?;
+    let stores = Store::load_all(&handle.begin_read().map_err(convert_error)?)?;
+    Ok(stores.iter().any(Store::has_log))
+}
+
+/// Stores the usable frames of the log in the state file of `storage`, which then needs no log. Returns
+/// the defect of the log, if it has one.
+pub(crate) fn merge_log_prefix(storage: &dyn IndexStorage) -> StorageResult<Option<&'static str>> {
+    let file = ChecksummedBackend::new(storage.open().map_err(convert_error)?);
+    let backend = WriteBehindBackend::new(file).map_err(convert_error)?;
+    if backend.get_length() == 0 {
+        return Err(StorageError::Inconsistent("the state file is empty"));
+    }
+    let defect = replay_log(&create_handle(&backend)?, &backend.file, OnLogDefect::ReplayPrefix)?;
+    backend.flush().map_err(convert_error)?;
+    Ok(defect)
 }
 
 /// A database that is opened, or created, on first use. That, and closing it, block the caller.
@@ -127,7 +155,8 @@ impl Database {
         let file = ChecksummedBackend::new(self.storage.open().map_err(convert_error)?);
         file.reload_cache().map_err(convert_error)?;
         let backend = WriteBehindBackend::new(file).map_err(convert_error)?;
-        let handle = create_handle(backend.clone())?;
+        let handle = create_handle(&backend)?;
+        replay_log(&handle, &backend.file, OnLogDefect::Fail)?;
         // A peer that cannot write must not start incarnations.
         backend.flush().map_err(convert_error)?;
         Ok(&self.handle.get_or_init(|| (Arc::new(RwLock::new(Some(handle))), backend)).0)
@@ -309,8 +338,33 @@ impl Drop for Database {
 #[cfg(test)]
 mod tests {
     use heronfs_proto::codec::{decode_record, encode_record};
+    use redb::{ReadableTableMetadata, TableDefinition};
 
     use super::*;
+    use crate::MemoryStorage;
+    use crate::store::tables::open_if_exists;
+
+    #[test]
+    fn close_stores_the_writes_since_the_last_checkpoint_whole_or_not_at_all() {
+        const TABLE: TableDefinition<u64, &[u8]> = TableDefinition::new("rows");
+        let insert_row = |key: u64| {
+            move |transaction: &WriteTransaction| {
+                transaction.open_table(TABLE)?.insert(key, &[][..])?;
+                Ok(())
+            }
+        };
+        for (is_consistent, has_job_run) in [(false, true), (true, true), (true, false)] {
+            let mut database = Database::new(Box::new(MemoryStorage::default()));
+            database.write_unsynced(RingKey(1), insert_row(1)).unwrap();
+            database.defer_write(0, insert_row(2));
+            database.start_jobs(BootTime::ZERO);
+            let _ = database.take_job().filter(|_| has_job_run).map(DatabaseJob::run);
+            database.close(is_consistent);
+            let table = open_if_exists(&database.open().unwrap(), TABLE).unwrap();
+            let row_count = table.map_or(0, |table| table.len().unwrap());
+            assert_eq!(row_count, if is_consistent { 2 } else { 0 }, "{has_job_run}");
+        }
+    }
 
     #[test]
     fn only_a_record_with_a_wrong_checksum_is_corruption() {

@@ -28,7 +28,7 @@ mod service;
 mod snapshot;
 mod store;
 
-pub use backend::{FileStorage, IndexFile, IndexStorage, MemoryStorage};
+pub use backend::{FileStorage, IndexFile, IndexStorage, MemoryStorage, SalvageError};
 pub use database::{DatabaseJob, MAX_DATABASE_JOB_COUNT};
 pub use disk_job::DiskJob;
 pub use inspect::{StoredIds, export_stored_states, read_stored_ids};

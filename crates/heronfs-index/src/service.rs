@@ -599,7 +599,7 @@ impl IndexService {
         } else if let Err(discard_error) = self.host.database.storage.discard() {
             tracing::error!(%error, %discard_error, "cannot discard the corrupt index storage");
         } else {
-            tracing::error!(%error, "discarded the corrupt index storage; other voters restore it");
+            tracing::error!(%error, "discarded the corrupt index storage; other voters restore it, or else `heronfs salvage`");
         }
     }
 }

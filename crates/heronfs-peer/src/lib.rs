@@ -12,7 +12,7 @@ pub mod repair_rate;
 pub mod uptime;
 
 pub use config::{MAX_ZONE_BYTES, PeerConfig};
-pub use driver::{Enrollment, EnrollmentConfig, PeerError, enroll_machine, run};
+pub use driver::{Enrollment, EnrollmentConfig, PeerError, enroll_machine, run, salvage_index};
 pub use peer_core::{
     CheckedCopies, CoreConfig, HostState, PeerCore, PeerFault, PeerInput, PeerOutput, RequestToken,
     StoredHistory,

@@ -14,6 +14,7 @@ use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 
 use super::reserve::{Reserve, STEP_BYTES};
 use super::{IndexFile, IndexStorage, is_out_of_space};
+use crate::database::has_group_log;
 
 pub(super) fn open_private_file(path: &Path) -> io::Result<File> {
     OpenOptions::new().mode(0o600).read(true).write(true).create(true).truncate(false).open(path)
@@ -22,14 +23,17 @@ pub(super) fn open_private_file(path: &Path) -> io::Result<File> {
 /// Opens `path` for writes, and creates it durably if it does not exist.
 fn create_file(path: &Path) -> io::Result<File> {
     let file = open_private_file(path)?;
-    if let Some(directory) = path.parent().filter(|path| !path.as_os_str().is_empty()) {
-        File::open(directory)?.sync_all()?;
-    }
+    sync_parent_directory(path)?;
     Ok(file)
 }
 
+pub(super) fn sync_parent_directory(path: &Path) -> io::Result<()> {
+    let directory = path.parent().filter(|path| !path.as_os_str().is_empty());
+    directory.map_or(Ok(()), |directory| File::open(directory)?.sync_all())
+}
+
 /// It is not `log`, because administrators delete those files.
-const LOG_EXTENSION: &str = "wal";
+pub(super) const LOG_EXTENSION: &str = "wal";
 
 /// Implements [`IndexFile::run_blocking`].
 type BlockingHook = fn(&mut dyn FnMut());
@@ -37,7 +41,7 @@ type BlockingHook = fn(&mut dyn FnMut());
 /// A database file. The caller holds the lock on the data directory.
 #[derive(Clone, Debug)]
 pub struct FileStorage {
-    path: PathBuf,
+    pub(super) path: PathBuf,
     run_blocking: BlockingHook,
 }
 
@@ -50,6 +54,11 @@ impl FileStorage {
     /// Makes [`IndexFile::run_blocking`] call `run_blocking`.
     pub fn with_blocking_hook(self, run_blocking: BlockingHook) -> Self {
         Self { run_blocking, ..self }
+    }
+
+    /// Returns where [`IndexStorage::discard`] keeps the state file and its log.
+    pub(super) fn list_discarded_paths(&self) -> [PathBuf; 2] {
+        ["corrupt", "corrupt-wal"].map(|extension| self.path.with_extension(extension))
     }
 
     fn wrap_file(&self, file: File) -> Box<dyn IndexFile> {
@@ -73,12 +82,16 @@ impl IndexStorage for FileStorage {
         Ok(self.wrap_file(File::open(&self.path)?))
     }
 
-    /// Keeps the latest corrupt files beside the database, for diagnosis.
+    /// Keeps the latest corrupt files beside the database, for diagnosis and [`Self::salvage`]. Those may
+    /// be the only copy of an index, so a database that stores none does not replace them.
     fn discard(&self) -> io::Result<()> {
-        fs::rename(&self.path, self.path.with_extension("corrupt"))?;
+        let [state_path, log_path] = self.list_discarded_paths();
+        if state_path.exists() && matches!(has_group_log(self), Ok(false)) {
+            return fs::remove_file(&self.path);
+        }
+        fs::rename(&self.path, state_path)?;
         // There may be no log, and one that remains belongs to no state file.
-        let log_path = self.path.with_extension(LOG_EXTENSION);
-        let _ = fs::rename(log_path, self.path.with_extension("corrupt-wal"));
+        let _ = fs::rename(self.path.with_extension(LOG_EXTENSION), log_path);
         Ok(())
     }
 }

@@ -11,13 +11,11 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use heronfs_namespace::StorageError;
 use parking_lot::Mutex;
 use redb::StorageBackend;
 use serde::{Deserialize, Serialize};
 
 use super::{ChecksummedBackend, PAGE_BYTES};
-use crate::database::{StorageResult, convert_error};
 
 /// The page at a position is at this remainder of it in the file.
 pub(crate) const LOG_PAGE_COUNT: u64 = 2048;
@@ -179,40 +177,40 @@ impl LogFile {
     }
 }
 
-/// Returns the joined payloads of the frames after `marker`, from the log beside `state_file`. Only the
-/// last frame may be incomplete.
+/// The part of a log that continues a checkpoint.
+#[derive(Debug)]
+pub(crate) struct LogContent {
+    /// The joined payloads of the consecutive frames after the checkpoint.
+    pub(crate) payload: Vec<u8>,
+    /// Why those are not all that were durable. Only the last frame may be incomplete.
+    pub(crate) defect: Option<&'static str>,
+}
+
+/// Reads the frames after `marker` from the log beside `state_file`.
 pub(crate) fn read_frames(
     state_file: &ChecksummedBackend,
     marker: LogMarker,
-) -> StorageResult<Vec<u8>> {
-    let file = state_file.open_log(false).map_err(|error| match error.kind() {
-        io::ErrorKind::NotFound => StorageError::Inconsistent("the write-ahead log is missing"),
-        _ => convert_error(error),
-    })?;
-    let read_content = || {
-        let mut content = vec![0; file.len()?.min(LOG_BYTES) as usize];
-        file.read(0, &mut content)?;
-        io::Result::Ok(content)
+) -> io::Result<LogContent> {
+    let file = match state_file.open_log(false) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {
+            let defect = Some("the write-ahead log is missing");
+            return Ok(LogContent { payload: Vec::new(), defect });
+        }
+        result => result?,
     };
-    decode_frames(&read_content().map_err(convert_error)?, marker)
-        .map_err(StorageError::Inconsistent)
+    let mut content = vec![0; file.len()?.min(LOG_BYTES) as usize];
+    file.read(0, &mut content)?;
+    Ok(decode_frames(&content, marker))
 }
 
-fn decode_frames(content: &[u8], marker: LogMarker) -> Result<Vec<u8>, &'static str> {
+fn decode_frames(content: &[u8], marker: LogMarker) -> LogContent {
     let pages = content.chunks_exact(PAGE_BYTES).filter_map(PageHeader::decode_page);
     let pages = pages.filter(|(header, _)| header.log_id == marker.log_id);
     let pages = BTreeMap::from_iter(pages.map(|page| (page.0.position, page)));
-    let Some((_, (last_header, _))) = pages.last_key_value() else {
-        return Err("the write-ahead log belongs to another state file, or is damaged");
-    };
-    if last_header.frame_end < marker.durable_end {
-        return Err("the write-ahead log is older than the state file, or is damaged");
-    }
-    if last_header.base_number > marker.base_number {
-        return Err("the state file is older than the write-ahead log");
-    }
     let (mut payload, mut position) = (Vec::new(), marker.start);
-    while let Some((PageHeader { frame_start, frame_end, .. }, _)) = pages.get(&position)
+    while let Some((PageHeader { base_number, frame_start, frame_end, .. }, _)) =
+        pages.get(&position)
+        && *base_number <= marker.base_number
         && *frame_start == position
         && *frame_end > position
         && let frame_pages = pages.range(position..*frame_end)
@@ -221,12 +219,19 @@ fn decode_frames(content: &[u8], marker: LogMarker) -> Result<Vec<u8>, &'static 
         frame_pages.for_each(|(_, (_, part))| payload.extend_from_slice(part));
         position = *frame_end;
     }
-    if pages.values().any(|(header, _)| header.frame_start > position) {
-        return Err(
+    let defect = match pages.values().next_back() {
+        None => Some("the write-ahead log belongs to another state file, or is damaged"),
+        Some((last_header, _)) if last_header.frame_end < marker.durable_end => {
+            Some("the write-ahead log is older than the state file, or is damaged")
+        }
+        Some((last_header, _)) if last_header.base_number > marker.base_number => {
+            Some("the state file is older than the write-ahead log")
+        }
+        Some(_) => pages.values().any(|(header, _)| header.frame_start > position).then_some(
             "a durable frame of the write-ahead log is damaged, or the state file is older",
-        );
-    }
-    Ok(payload)
+        ),
+    };
+    LogContent { payload, defect }
 }
 
 #[cfg(test)]

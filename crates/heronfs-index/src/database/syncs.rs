@@ -6,13 +6,14 @@
 
 use std::time::Duration;
 
+use heronfs_namespace::StorageError;
 use heronfs_proto::BootTime;
 use heronfs_proto::codec::{decode_record, encode_record};
 use redb::{ReadableDatabase, TableDefinition, WriteTransaction};
 
 use super::write_ahead_log::WriteAheadLog;
 use super::{Database, Pending, StorageResult, convert_error};
-use crate::backend::{ChecksummedBackend, Frame, LogFile, LogMarker, read_frames};
+use crate::backend::{ChecksummedBackend, Frame, LogContent, LogFile, LogMarker, read_frames};
 use crate::store::tables::open_if_exists;
 use crate::store::{Change, replay_changes};
 
@@ -102,19 +103,35 @@ pub(super) fn write_marker(
     Ok(())
 }
 
+/// What a replay does if the log lacks durable frames, or does not match the state file.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum OnLogDefect {
+    Fail,
+    /// The result is an earlier state of the database.
+    ReplayPrefix,
+}
+
 /// Repeats the changes in the log that continues the state in `handle`, if there is one, and commits a
-/// checkpoint without it. `file` is that of `handle`.
-pub(super) fn replay_log(handle: &redb::Database, file: &ChecksummedBackend) -> StorageResult {
+/// checkpoint without it. `file` is that of `handle`. Returns the defect that `on_defect` has tolerated.
+pub(super) fn replay_log(
+    handle: &redb::Database,
+    file: &ChecksummedBackend,
+    on_defect: OnLogDefect,
+) -> StorageResult<Option<&'static str>> {
     let table = open_if_exists(&handle.begin_read().map_err(convert_error)?, LOG_MARKER)?;
     let record = table.map(|table| table.get_owned(0)).transpose()?.flatten();
     let Some(marker) = record.map(|it| decode_record(it.value())).transpose()? else {
-        return Ok(());
+        return Ok(None);
     };
-    let changes = read_frames(file, marker)?;
+    let LogContent { payload, defect } = read_frames(file, marker).map_err(convert_error)?;
+    if let Some(defect) = defect.filter(|_| on_defect == OnLogDefect::Fail) {
+        return Err(StorageError::Inconsistent(defect));
+    }
     let transaction = handle.begin_write().map_err(convert_error)?;
-    replay_changes(&transaction, &changes)?;
+    replay_changes(&transaction, &payload)?;
     write_marker(&transaction, None)?;
-    transaction.commit().map_err(convert_error)
+    transaction.commit().map_err(convert_error)?;
+    Ok(defect)
 }
 
 impl Database {

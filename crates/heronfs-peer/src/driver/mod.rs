@@ -74,6 +74,7 @@ use self::index_thread::IndexThread;
 use self::limiter::Limiter;
 use self::machine_registry::RootRegistry;
 use self::startup::Resources;
+pub use self::startup::salvage_index;
 use self::timer::Timer;
 use crate::{PeerConfig, PeerInput};
 

@@ -1,11 +1,11 @@
 //! Opens the data directory and builds the core from it.
 
 use std::net::{Ipv4Addr, SocketAddr};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use heronfs_index::{FileStorage, IndexStorage};
+use heronfs_index::{FileStorage, IndexStorage, SalvageError};
 use heronfs_net::Network;
 use heronfs_proto::ring::PeerInfo;
 use heronfs_proto::{BootTime, Contact, Incarnation};
@@ -26,6 +26,11 @@ use super::storage_directories::Stores;
 use crate::{CoreConfig, HostState, MAX_ZONE_BYTES, PeerConfig, PeerCore};
 
 pub(super) const INDEX_FILE: &str = "index.redb";
+
+/// See [`FileStorage::salvage`]. The caller holds the lock on `data_directory`.
+pub fn salvage_index(data_directory: &Path) -> Result<Option<&'static str>, SalvageError> {
+    FileStorage::new(data_directory.join(INDEX_FILE)).salvage()
+}
 
 /// What a peer holds before it listens.
 pub(super) struct Resources {

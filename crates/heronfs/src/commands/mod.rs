@@ -28,6 +28,7 @@ mod restore;
 mod retire;
 mod rm;
 mod s3;
+mod salvage;
 mod scrub;
 mod stat;
 mod status;
@@ -125,6 +126,8 @@ pub enum Command {
     Upgrade(upgrade::Command),
     /// List the chunks in a data directory, without the network
     Inspect(inspect::Arguments),
+    /// Restore the index that a stopped peer has discarded, if no other voter has it
+    Salvage(salvage::Arguments),
     /// Serve a read-only web page about the cluster on loopback, and print its URL
     Dashboard(dashboard::Arguments),
     /// Print a completion script for a shell
@@ -163,6 +166,7 @@ impl Command {
         match self {
             Self::Init(arguments) => init::run(arguments, context),
             Self::Inspect(arguments) => inspect::run(arguments, context),
+            Self::Salvage(arguments) => salvage::run(arguments, context),
             Self::Peer(_) | Self::Enroll(_) => unreachable!("these create their own runtimes"),
             Self::Demo(arguments) => demo::run(arguments, context).await,
             Self::Dev(arguments) => dev::run(arguments, context).await,

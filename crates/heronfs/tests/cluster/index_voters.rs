@@ -178,6 +178,62 @@ fn log_that_is_deleted_under_every_running_voter_loses_no_write() {
 }
 
 #[test]
+fn index_is_salvaged_after_every_voter_has_lost_its_log() {
+    let (cluster, all_peers) = (TestCluster::start(3), [0, 1, 2]);
+    let salvage = |peer: usize| {
+        let directory = cluster.peers()[peer].data_directory();
+        cluster.run(&["salvage", "--json", directory.to_str().unwrap()])
+    };
+    let get_path = |peer, extension| get_index_path(&cluster, peer).with_extension(extension);
+    cluster.put("/data/earlier", b"earlier");
+    // A start is a checkpoint.
+    cluster.kill_peers(&all_peers);
+    salvage(0).expect_failure(1, "has discarded no index");
+    cluster.restart_peers(&all_peers).unwrap();
+    cluster.put("/data/later", b"later");
+    cluster.kill_peers(&all_peers);
+    for peer in all_peers {
+        fs::rename(get_path(peer, "wal"), get_path(peer, "moved")).unwrap();
+    }
+    cluster.restart_peers(&all_peers).unwrap();
+    cluster.run(&["ls", "/data", "--timeout", "2s"]).expect_failure(4, "unavailable");
+    salvage(0).expect_failure(1, "stop its peer");
+
+    cluster.kill_peers(&all_peers);
+    for peer in all_peers {
+        assert_eq!(salvage(peer).expect_json()["is_complete"], false);
+    }
+    salvage(0).expect_failure(1, "stores an index");
+    cluster.restart_peers(&all_peers).unwrap();
+    cluster.assert_content("/data/earlier", b"earlier");
+
+    // The discarded files are unchanged, so one log that is found later restores every write.
+    cluster.kill_peers(&all_peers);
+    all_peers.into_iter().for_each(|peer| fs::remove_file(get_path(peer, "redb")).unwrap());
+    fs::rename(get_path(0, "moved"), get_path(0, "corrupt-wal")).unwrap();
+    assert_eq!(
+        all_peers.map(|peer| salvage(peer).expect_json()["is_complete"] == true),
+        [true, false, false]
+    );
+    cluster.restart_peers(&all_peers).unwrap();
+    cluster.assert_content("/data/later", b"later");
+}
+
+#[test]
+fn stopped_voters_need_no_log() {
+    let cluster = TestCluster::start(3);
+    cluster.put("/data/file", b"content");
+    cluster.peers().iter().for_each(|peer| peer.terminate());
+    for (index, peer) in cluster.peers().iter().enumerate() {
+        peer.wait_for_exit();
+        fs::remove_file(&list_index_paths(&cluster, index)[1]).unwrap();
+    }
+    cluster.restart_peers(&[0, 1, 2]).unwrap();
+    cluster.assert_content("/data/file", b"content");
+    assert!((0..3).all(|peer| !get_index_path(&cluster, peer).with_extension("corrupt").exists()));
+}
+
+#[test]
 fn forced_recovery_restores_a_volume_and_the_root_after_the_loss_of_a_majority() {
     let cluster = TestCluster::start(7);
     cluster.put("/data/file", b"content");

@@ -6,6 +6,11 @@ use crate::{IndexStorage, MemoryStorage};
 
 const MARKER: LogMarker = LogMarker { log_id: 7, base_number: 1, start: 0, durable_end: 0 };
 
+fn decode_complete_log(content: &[u8], marker: LogMarker) -> Option<Vec<u8>> {
+    let LogContent { payload, defect } = decode_frames(content, marker);
+    defect.is_none().then_some(payload)
+}
+
 /// A log on a simulated disk.
 struct Writer {
     storage: MemoryStorage,
@@ -71,7 +76,9 @@ fn power_cut_keeps_every_durable_frame_and_the_torn_one_whole_or_not_at_all() {
         let (last_payload, mut is_durable) = (generate_payload(&mut random), false);
         let storage = writer.storage.clone();
         storage.lose_power_during(seed, || is_durable = writer.append_frame(&last_payload).is_ok());
-        let payload = read_frames(&writer.open_state_file(), marker).unwrap();
+        let LogContent { payload, defect } =
+            read_frames(&writer.open_state_file(), marker).unwrap();
+        assert_eq!(defect, None, "seed {seed}");
         if payload == durable && !is_durable {
             dropped_count += 1;
         } else {
@@ -95,7 +102,7 @@ fn damage_to_any_byte_of_a_confirmed_frame_is_an_error() {
         let decode_damaged = |content: &[u8]| {
             let mut content = content.to_vec();
             content[offset] ^= 1 << (offset % 8);
-            decode_frames(&content, MARKER).map(|payload| payload.len()).ok()
+            decode_complete_log(&content, MARKER).map(|payload| payload.len())
         };
         assert_eq!(decode_damaged(&confirmed), None, "offset {offset}");
         assert_eq!(decode_damaged(&unconfirmed), (offset >= last_offset).then_some(5005));
@@ -112,14 +119,14 @@ fn confirmation_does_not_stand_for_the_frame_that_has_overwritten_it() {
     // A copy of a running peer's log can have pages of both times.
     let mut content = writer.storage.read_log();
     content[..earlier.len()].copy_from_slice(&earlier);
-    assert_eq!(decode_frames(&content, MARKER).ok(), None);
+    assert_eq!(decode_complete_log(&content, MARKER), None);
 }
 
 #[test]
 fn log_is_refused_unless_it_continues_the_checkpoint() {
     let mut writer = Writer::new();
     (0..3).for_each(|byte| writer.append_frame(&[byte]).unwrap());
-    let decode = |writer: &Writer, marker| decode_frames(&writer.storage.read_log(), marker).ok();
+    let decode = |writer: &Writer, marker| decode_complete_log(&writer.storage.read_log(), marker);
     let marker = LogMarker { start: 1, durable_end: 1, ..MARKER };
     assert_eq!(decode(&writer, marker), Some(vec![1, 2]));
     // A checkpoint can become durable before the frame that started with it.
@@ -129,6 +136,18 @@ fn log_is_refused_unless_it_continues_the_checkpoint() {
     assert_eq!(decode(&writer, LogMarker { base_number: 0, ..marker }), None);
     writer.append_frame(&vec![0; (LOG_PAGE_COUNT as usize - 1) * PAYLOAD_BYTES]).unwrap();
     assert_eq!(decode(&writer, marker), None, "the ring has overwritten the next frame");
+}
+
+#[test]
+fn defective_log_yields_the_frames_before_a_gap_or_a_missing_checkpoint() {
+    let mut writer = Writer::new();
+    (0..3).for_each(|byte| writer.append_frame(&[byte]).unwrap());
+    let later_frame = Frame { base_number: 2, ..writer.build_frame(&[3]) };
+    writer.file.write_frame(&writer.open_state_file(), &later_frame).unwrap();
+    let mut content = writer.storage.read_log();
+    assert_eq!(decode_frames(&content, MARKER).payload, [0, 1, 2]);
+    content[PAGE_BYTES] ^= 1;
+    assert_eq!(decode_frames(&content, MARKER).payload, [0]);
 }
 
 #[test]
