@@ -6,6 +6,8 @@
 //! redb's state on the disk is always that of a checkpoint: it is complete up to one instant, and names
 //! the write-ahead log that continues it.
 
+#[cfg(test)]
+mod crash_tests;
 mod discarded_tables;
 mod jobs;
 mod syncs;
