@@ -33,7 +33,7 @@ pub async fn compare_chunks(
         let (blob, slice_end) = (&entry.blobs[slice.blob_index], slice.offset + slice.length);
         for index in (slice.offset / chunk_size.bytes()) as u32..chunk_size.count_chunks(slice_end)
         {
-            let segment_id = ChunkId { blob_id: blob.blob_id, index }.segment_id();
+            let segment_id = ChunkId { blob_id: blob.blob_id, index }.get_part_id();
             if !segments.iter().any(|(id, _)| *id == segment_id) {
                 segments.truncate(MAX_STRIPE_WIDTH as usize);
                 segments

@@ -3,8 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 
+use heronfs_client::RemotePath;
 use heronfs_proto::{BlobId, ChunkId};
+use tokio::runtime::Runtime;
 
+use crate::administration::create_admin_client;
 use crate::fixture::{CHUNK_BYTES, TestCluster, generate_content, wait_until};
 
 const FILE_COUNT: usize = 300;
@@ -91,4 +94,38 @@ fn fsck_reports_only_the_lost_file_of_a_pack() {
     assert!(text.starts_with(&format!("unreadable  /data/tree/{index}: ")), "{text}");
     assert!(text.contains(&format!("{} chunks with 3 copies", FILE_COUNT - 1)), "{text}");
     finished.expect_failure(4, "1 files are unreadable");
+}
+
+#[test]
+fn tree_transfers_compare_a_packed_append_with_its_own_hash() {
+    let (cluster, runtime) = (TestCluster::start(3), Runtime::new().unwrap());
+    let client = create_admin_client(&cluster, &runtime);
+    let base = generate_content("base", 2 * CHUNK_BYTES);
+    let build_content = |index: u8| [base.as_slice(), &[index]].concat();
+    let append_byte = |index: u8| {
+        let path: RemotePath = format!("/data/tree/{index}").parse().unwrap();
+        cluster.put(&path.to_string(), &base);
+        let read_range = async |_| Ok(vec![index].into());
+        let entry = runtime.block_on(client.append(&path, 1, read_range, Default::default()));
+        let entry = entry.unwrap();
+        assert_eq!(entry.blake3, None);
+        ChunkId { blob_id: entry.blobs.last().unwrap().blob_id, index: 0 }
+    };
+    // The first file of a pack precedes `index`.
+    let index = (0..100).find(|&index| append_byte(index).bit() == 2).unwrap();
+    let (local, remote) =
+        (cluster.get_local_path(format!("tree/{index}")), format!("/data/tree/{index}"));
+
+    cluster.run(&["get", "-r", "/data/tree", "tree"]).expect_success();
+    fs::write(&local, build_content(index - 1)).unwrap();
+    cluster.run(&["get", "-r", "/data/tree", "tree"]).expect_success();
+    assert!(fs::read(&local).unwrap() == build_content(index), "get -r kept other content");
+
+    let get_version = || cluster.run(&["stat", "--json", &remote]).expect_json()["version"].clone();
+    let version = get_version();
+    cluster.run(&["put", "-r", "tree", "/data/tree"]).expect_success();
+    assert_eq!(get_version(), version);
+    fs::write(&local, build_content(index - 1)).unwrap();
+    cluster.run(&["put", "-r", "tree", "/data/tree"]).expect_success();
+    cluster.assert_content(&remote, &build_content(index - 1));
 }
