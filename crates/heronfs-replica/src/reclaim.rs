@@ -106,13 +106,15 @@ impl ReplicaControl {
         self.reclaim.next_sweep_time = now + interval.mul_f64(self.rng.random_range(0.5..1.5));
     }
 
-    /// One holder asks for the whole swarm. A guest receives no gossip, so it asks for itself.
+    /// One holder asks for the whole swarm. A guest receives no gossip, so it asks for itself. So does a
+    /// holder of a flagged chunk, whose first check may have failed: the checker of a pack keeps that role.
     fn is_checker(&self, view: &View, segment: &Segment) -> bool {
         let local_hash = compute_rendezvous_hash(segment.key, view.local().peer_id());
         let mut holders =
             self.subscriber.list_records(segment).filter(|(record, _)| record.held != 0);
         segment.held != 0
             && (!self.is_member(segment.key)
+                || segment.held & segment.activity().dead_hints.get_chunks() != 0
                 || holders.all(|(_, link)| {
                     compute_rendezvous_hash(segment.key, link.peer.peer_id()) > local_hash
                 }))

@@ -77,10 +77,11 @@ impl SegmentTable {
         self.by_key.remove(&(segment.key, index));
     }
 
-    /// Returns the parts of a segment about which to ask the index. A pack without a known chunk has none.
+    /// Returns the parts of a segment about which to ask the index. A pack without a known chunk
+    /// has its first one, because only an answer ends a check.
     pub fn list_parts(&self, segment_id: SegmentId) -> impl Iterator<Item = SegmentId> + use<> {
-        segment_id
-            .list_parts(self.find(segment_id).map_or(0, |index| self[index].get_known_chunks()))
+        let known = self.find(segment_id).map_or(0, |index| self[index].get_known_chunks());
+        segment_id.list_parts(known.max(1))
     }
 
     pub fn count_segments(&self) -> usize {

@@ -10,6 +10,7 @@ mod fill;
 mod gossip;
 mod lag;
 mod moves;
+mod packs;
 mod rank;
 mod reclaim;
 mod repair;
