@@ -199,7 +199,9 @@ impl ReplicaControl {
 
     /// Returns what the local peer advertises.
     fn get_local_state(&self, now: BootTime, segment: &Segment) -> SegmentState {
-        if segment.held == 0 && !segment.has_activity() {
+        // After its drop a mover keeps the flag, so that the rank gives the refill to another peer.
+        let is_offered = self.tier_moves.is_offered(segment.id) && !segment.records.is_empty();
+        if segment.held == 0 && !segment.has_activity() && !is_offered {
             return SegmentState::default();
         }
         let activity = segment.activity();
@@ -223,8 +225,7 @@ impl ReplicaControl {
             is_overdue: is_holder && remaining == Some(Duration::ZERO) && !is_postponed(),
             is_uploading: !activity.uploads.is_empty(),
             is_dropping: activity.marked | activity.deleting != 0,
-            is_guest: is_holder
-                && (!self.is_member(segment.key) || self.tier_moves.is_offered(segment.id)),
+            is_guest: is_offered || is_holder && !self.is_member(segment.key),
             is_dead: false,
         };
         let pulling =

@@ -313,6 +313,7 @@ impl ReplicaControl {
         self.finish_transfer(index, bit, is_stored, pull.class == TrafficClass::Background);
         if is_stored {
             self.request_persistent_comparison(chunk_id.segment_id());
+            self.tier_moves.withdraw_offer(chunk_id.segment_id());
         }
     }
 }

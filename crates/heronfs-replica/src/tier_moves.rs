@@ -42,6 +42,7 @@ struct Offer {
     segment_id: SegmentId,
     chunks: ChunkBitmap,
     start_time: BootTime,
+    is_withdrawn: bool,
 }
 
 impl TierMoves {
@@ -50,7 +51,15 @@ impl TierMoves {
     }
 
     pub fn is_offered(&self, segment_id: SegmentId) -> bool {
-        self.offer.is_some_and(|offer| offer.segment_id == segment_id)
+        self.offer.is_some_and(|offer| offer.segment_id == segment_id && !offer.is_withdrawn)
+    }
+
+    /// Ends the offer of a segment of which the local peer has pulled a chunk. It would otherwise drop
+    /// and pull that chunk in turn.
+    pub fn withdraw_offer(&mut self, segment_id: SegmentId) {
+        if let Some(offer) = self.offer.as_mut().filter(|offer| offer.segment_id == segment_id) {
+            offer.is_withdrawn = true;
+        }
     }
 }
 
@@ -68,7 +77,8 @@ impl ReplicaControl {
     fn check_offer(&mut self, now: BootTime, view: &View, offer: Offer) -> BootTime {
         if let Some(index) = self.table.find(offer.segment_id) {
             let segment = &self.table[index];
-            let has_started = offer.chunks & !segment.get_stored_chunks() != 0;
+            let has_started =
+                offer.is_withdrawn || offer.chunks & !segment.get_stored_chunks() != 0;
             let census = self.take_census(now, view, segment);
             let is_complete = segment.get_stored_chunks() == 0
                 && census.select_below(self.config.parameters.target_copies) == 0;
@@ -76,7 +86,7 @@ impl ReplicaControl {
                 self.table[index].moved_from_tier = view.local().availability_tier;
             }
             let timeout = if has_started { MOVE_TIMEOUT } else { OFFER_TIMEOUT };
-            if !is_complete && now - offer.start_time < timeout {
+            if !is_complete && !offer.is_withdrawn && now - offer.start_time < timeout {
                 return now;
             }
             self.table.mark_dirty(index);
@@ -102,7 +112,12 @@ impl ReplicaControl {
             if let Some(segment) = self.table.get_segment(index)
                 && self.is_next_mover(now, view, segment)
             {
-                let offer = Offer { segment_id: segment.id, chunks: segment.held, start_time: now };
+                let offer = Offer {
+                    segment_id: segment.id,
+                    chunks: segment.held,
+                    start_time: now,
+                    is_withdrawn: false,
+                };
                 self.tier_moves.offer = Some(offer);
                 self.table.mark_dirty(index);
                 return now;

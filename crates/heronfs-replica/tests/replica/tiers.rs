@@ -1,7 +1,9 @@
 //! Moves to better availability tiers, and refills while many peers are absent.
 
 use std::ops::Range;
+use std::time::Duration;
 
+use heronfs_proto::ring::PeerInfo;
 use heronfs_proto::{AvailabilityTier, SegmentId};
 
 use crate::cluster::*;
@@ -172,6 +174,44 @@ fn moves_end_if_the_better_peers_cannot_pull() {
     assert!((1..=PEER_COUNT * CHUNK_COUNT).contains(&counts.1), "{counts:?}");
     cluster.advance_time(seconds(2 * 3600));
     assert_eq!((cluster.pull_count, cluster.drop_count), counts);
+    cluster.assert_copy_count(segment_ids[0], 6);
+}
+
+/// Calls `update` for each peer without a copy, once the first mover of one segment has dropped its own.
+fn update_receivers_during_move(update: fn(&mut PeerInfo)) -> (Cluster, Vec<SegmentId>) {
+    let (mut cluster, segment_ids) = start_with_new_setting(1);
+    let holders = cluster.list_holders(segment_ids[0]);
+    while cluster.drop_count == 0 {
+        cluster.advance_time(Duration::from_millis(10));
+    }
+    for index in (0..PEER_COUNT).filter(|index| !holders.contains(index)) {
+        cluster.update_peer(index, update);
+    }
+    (cluster, segment_ids)
+}
+
+#[test]
+fn mover_leaves_the_refill_to_a_better_peer_whose_downlink_has_become_busy() {
+    let (mut cluster, segment_ids) = update_receivers_during_move(|it| it.downlink_busy = true);
+    let server_count = count_server_copies(&cluster, &segment_ids)[0];
+    cluster.advance_time(seconds(900));
+    assert_eq!([cluster.pull_count, cluster.drop_count], [CHUNK_COUNT; 2]);
+    assert_eq!(count_server_copies(&cluster, &segment_ids), [server_count + 1]);
+}
+
+#[test]
+fn mover_that_has_to_pull_its_copy_back_keeps_it() {
+    let (mut cluster, segment_ids) =
+        update_receivers_during_move(|it| it.used_bytes = it.capacity_bytes / 100 * 87);
+    // The pull of the first chunk ends the offer, so one peer with room again starts no further drop.
+    while cluster.pull_count == 0 {
+        cluster.advance_time(Duration::from_millis(10));
+    }
+    let holders = cluster.list_holders(segment_ids[0]);
+    let index = (SERVERS.end..PEER_COUNT).find(|index| !holders.contains(index)).unwrap();
+    cluster.update_peer(index, |it| it.used_bytes = 0);
+    cluster.advance_time(seconds(900));
+    assert_eq!([cluster.pull_count, cluster.drop_count], [CHUNK_COUNT; 2]);
     cluster.assert_copy_count(segment_ids[0], 6);
 }
 
