@@ -110,7 +110,7 @@ fn build_seeds() -> Vec<Vec<u8>> {
     let read = [
         ReaderMessage::Open { blob_id, capability: capability() },
         ReaderMessage::Join { blob_id, reader: None },
-        ReaderMessage::Subscribe { blob_id, position: 0 },
+        ReaderMessage::Subscribe { blob_id, position: 0, further_word_indexes: vec![1] },
         ReaderMessage::Load(LoadRequest { blob_id, blocks: 0..1, slack_micros: 0, class: None }),
         ReaderMessage::Get { blob_id, blocks: 0..3 },
         ReaderMessage::Cancel { blob_id, block_index: 1 },
