@@ -181,6 +181,10 @@ impl Lookup {
     /// Describes why there is no answer yet.
     pub(crate) fn describe_failure(&self) -> String {
         match &self.last_error {
+            _ if self.has_reply && self.subject.is_routed_by_index_peers() => format!(
+                "no index peer near ring key {:016x} answered; `heronfs peers` lists the live ones",
+                self.key.0
+            ),
             _ if self.has_reply => format!("no peer near ring key {:016x} answered", self.key.0),
             Some(error) => format!("no seed or known peer answered ({error})"),
             None => "no seed or known peer answered".to_owned(),
@@ -484,8 +488,9 @@ impl Procedure for Lookup {
                 self.set_progress(call.target, Progress::Replied);
                 self.handle_location(now, location);
             }
+            // Every role may look up, and a storage peer must not end the search for an index.
             Ok(Response::Denied(cause)) => {
-                return self.calls.finish(Err(RoutingError::Denied(cause)));
+                self.handle_failure(now, call.target, &CallError::Rejected(cause));
             }
             Ok(_) => {
                 let error = CallError::Lost("the reply is not a location".to_owned());

@@ -283,6 +283,25 @@ fn lookup_outlasts_an_outage_of_every_seed() {
 }
 
 #[test]
+fn denial_of_a_lookup_is_final_only_if_no_peer_answers() {
+    let ring = RingModel::new(100);
+    for denial_count in [1, usize::MAX] {
+        let (mut driver, mut call_count) = (ScriptedDriver::default(), 0);
+        let subject = Subject::Voters(RingKey::root_group());
+        let lookup = Lookup::new(driver.now, &ring.create_router(), subject, TIMEOUT);
+        let outcome = driver.run_procedure(lookup, |_, target, request| {
+            call_count += 1;
+            match call_count <= denial_count {
+                true => Some(Ok(Response::Denied("denied".to_owned()))),
+                false => ring.answer_call(target, request),
+            }
+        });
+        assert_eq!(outcome.is_ok(), denial_count == 1, "{outcome:?}");
+        assert!(driver.now - BootTime::ZERO < Duration::from_millis(500));
+    }
+}
+
+#[test]
 fn rejection_is_final_at_once_unless_another_seed_accepts() {
     let ring = RingModel::new(100);
     for accepting_seed in [None, Some(4)] {

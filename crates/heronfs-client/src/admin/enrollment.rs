@@ -17,7 +17,8 @@ use crate::namespace::flatten_pages;
 use crate::{Client, Error, Result};
 
 impl Client {
-    /// Creates a token with which `use_count` machines can enroll within `validity`.
+    /// Creates a token with which `use_count` machines can enroll within `validity`. It also completes
+    /// interrupted creations of volumes, whose founders may be among those machines.
     pub async fn create_token(
         &self,
         use_count: u32,
@@ -29,6 +30,7 @@ impl Client {
         let token_id = token.get_id();
         let mutation = EnrollmentMutation::CreateToken { token_id, use_count, validity, terms };
         let reply = self.mutate_enrollment(mutation).await?;
+        self.complete_creations(|_| true).await;
         expect_reply!(reply, EnrollmentReply::Token(Some(record)) => (token, record))
     }
 

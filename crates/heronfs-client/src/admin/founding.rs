@@ -9,7 +9,7 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt};
 use heronfs_net::write_private_file;
-use heronfs_proto::admin::PeerSummary;
+use heronfs_proto::admin::{PeerStatus, PeerSummary};
 use heronfs_proto::consensus::{
     CANDIDATE_COUNT_PER_SIDE, GenesisRecord, GroupRequest, GroupResponse, MIN_VOTER_COUNT,
     TARGET_VOTER_COUNT, rank_founders, select_candidates,
@@ -52,7 +52,9 @@ impl Client {
         self.wait_for_peers(min_peer_count.max(MIN_VOTER_COUNT)).await?;
         let volume_id = VolumeId::new("", rand::random());
         // The level rises only once a root group exists, which may be unreachable now.
-        let swarm = self.look_up_index_swarm(RingKey::root_group()).await?;
+        // A new index peer takes no level from a storage peer, so those are asked too.
+        let mut swarm = self.look_up_index_swarm(RingKey::root_group()).await?;
+        swarm.extend(self.look_up_swarm(RingKey::root_group()).await?);
         let levels = self.request_levels(swarm, Request::GetFeatureLevels).await;
         let is_founded = levels.iter().flatten().any(|levels| levels.finalized > FeatureLevel::MIN);
         let founders =
@@ -101,17 +103,26 @@ impl Client {
         }
     }
 
-    /// Completes the interrupted creations that need the reservation of `founder_id`. It skips those
-    /// with a silent or retiring founder, whose group might never start, and then block a retirement.
-    pub(super) async fn complete_creations_of(&self, founder_id: PeerId) -> Result<()> {
+    /// Completes the interrupted creations with a founder that `may_leave` selects, because neither a
+    /// retirement nor a demotion moves a reservation. A failure is only logged.
+    pub(super) async fn complete_creations(&self, may_leave: impl Fn(PeerId) -> bool) {
+        if let Err(error) = self.try_complete_creations(may_leave).await {
+            tracing::debug!(%error, "cannot complete the interrupted creations of volumes");
+        }
+    }
+
+    /// Skips a volume with a founder that is silent, retiring or a storage peer. Its group might never
+    /// start, and then block a retirement or a demotion.
+    async fn try_complete_creations(&self, may_leave: impl Fn(PeerId) -> bool) -> Result<()> {
+        let can_found = |it: PeerStatus| !it.summary.is_retiring && it.issuer_name.is_none();
         let client = self.with_timeout(PEER_TIMEOUT.min(self.timeout()));
         for record in client.list_volumes().try_collect::<Vec<_>>().await? {
-            if record.is_founded || record.voters.iter().all(|it| it.peer_id != founder_id) {
+            if record.is_founded || !record.voters.iter().any(|it| may_leave(it.peer_id)) {
                 continue;
             }
             let statuses =
                 join_all(record.voters.iter().map(|it| client.get_peer_status(*it))).await;
-            if statuses.into_iter().all(|status| status.is_ok_and(|it| !it.summary.is_retiring)) {
+            if statuses.into_iter().all(|status| status.is_ok_and(can_found)) {
                 self.complete_creation(record).await?;
             }
         }

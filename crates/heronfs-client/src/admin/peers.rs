@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::select_ok;
 use heronfs_proto::admin::{PeerStatus, PeerSummary, RetireProgress, ScrubProgress};
+use heronfs_proto::consensus::MIN_VOTER_COUNT;
 use heronfs_proto::control::{Request, Response, Target};
 use heronfs_proto::{BootTime, MIN_COPIES};
 use heronfs_replica::accepts_uploads;
@@ -74,12 +75,7 @@ impl Client {
         let peer = self.identify_peer(address).await?;
         self.require_admin_role()?;
         self.check_remaining_peers(peer).await?;
-        // A retirement moves groups, but no reservations. It does not need the root index.
-        if let Some(peer_id) = peer.peer_id
-            && let Err(error) = self.complete_creations_of(peer_id).await
-        {
-            tracing::debug!(%error, "cannot complete the interrupted creations of volumes");
-        }
+        self.complete_creations(|founder_id| Some(founder_id) == peer.peer_id).await;
         let mut response =
             self.retry_call(peer, Request::SetRetiring(true), STARTUP_TIMEOUT).await?;
         // Another command may have passed the first check at the same time.
@@ -102,36 +98,50 @@ impl Client {
         }
     }
 
-    /// Fails if a retirement of `peer` could not end, and would stop every upload.
+    /// Fails if a retirement of `peer` could not end, for lack of holders or of voters.
     async fn check_remaining_peers(&self, peer: Target) -> Result<()> {
         let deadline = BootTime::now() + STARTUP_TIMEOUT.min(self.timeout());
+        let is_staying = |other: &PeerSummary| {
+            Some(other.contact.peer_id) != peer.peer_id && !(other.is_retiring || other.is_leaving)
+        };
+        let is_candidate = |other: &&PeerSummary| is_staying(other) && !other.is_storage_only;
         let is_remaining = |other: &PeerSummary| {
             let chunk_bytes = self.parameters().chunk_size.bytes();
-            Some(other.contact.peer_id) != peer.peer_id
-                && !(other.is_retiring || other.is_leaving)
+            is_staying(other)
                 && accepts_uploads(other.used_bytes, other.capacity_bytes)
                 && other.capacity_bytes.saturating_sub(other.used_bytes) > chunk_bytes
         };
         loop {
             let status = self.get_peer_status(peer).await?;
             let mut count = status.neighbors.iter().filter(|it| is_remaining(it)).count();
+            let mut index_peer_count = status.neighbors.iter().filter(is_candidate).count();
+            let is_voter = !status.groups.is_empty();
             // A neighbor's summary can be outdated.
-            if count < 3 * usize::from(MIN_COPIES) {
+            if count < 3 * usize::from(MIN_COPIES)
+                || is_voter && index_peer_count < 3 * MIN_VOTER_COUNT
+            {
                 let crawl = self.crawl_ring().await?;
                 // A peer that is unreachable or has a failed disk answers, but is nobody's neighbor.
                 let neighbors = crawl.peers.iter().flat_map(|it| &it.neighbors);
                 let member_ids = BTreeSet::from_iter(neighbors.map(|it| it.contact.peer_id));
                 let summaries = crawl.peers.iter().map(|it| &it.summary);
                 let members = summaries.filter(|it| member_ids.contains(&it.contact.peer_id));
+                index_peer_count = members.clone().filter(is_candidate).count();
                 count = members.filter(|it| is_remaining(it)).count();
             }
-            if count >= MIN_COPIES.into() {
-                return Ok(());
-            }
-            if BootTime::now() >= deadline {
-                return Err(Error::Unavailable(format!(
+            let cause = if count < MIN_COPIES.into() {
+                format!(
                     "only {count} other peers that accept uploads would remain, and {MIN_COPIES} must; add a peer first"
-                )));
+                )
+            } else if is_voter && index_peer_count < MIN_VOTER_COUNT {
+                format!(
+                    "only {index_peer_count} other index peers would remain, and {MIN_VOTER_COUNT} must; add an index peer first"
+                )
+            } else {
+                return Ok(());
+            };
+            if BootTime::now() >= deadline {
+                return Err(Error::Unavailable(cause));
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         }

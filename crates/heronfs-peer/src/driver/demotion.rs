@@ -134,9 +134,11 @@ impl Demotion {
     }
 }
 
+/// The state file is deleted first. Without its log, the next start could not read it, and would keep it.
 fn remove_index_files(data_directory: &Path) -> std::io::Result<()> {
-    for entry in data_directory.read_dir()? {
-        let entry = entry?;
+    let mut entries = data_directory.read_dir()?.collect::<Result<Vec<_>, _>>()?;
+    entries.sort_by_key(|entry| entry.file_name() != INDEX_FILE);
+    for entry in entries {
         if entry.file_name().to_string_lossy().starts_with(INDEX_FILE_PREFIX) {
             tracing::info!(path = %entry.path().display(), "deleting a file of the former index");
             std::fs::remove_file(entry.path())?;

@@ -8,11 +8,17 @@ use std::time::{Duration, SystemTime};
 
 use heronfs_bench::{RunOptions, record_history_during};
 use heronfs_check::check_history;
+use heronfs_client::Group;
 use heronfs_local::{LocalCluster, LocalPeer};
+use heronfs_proto::VolumeId;
+use heronfs_proto::consensus::GroupRequest;
+use heronfs_proto::index::Mutation;
 use serde_json::{Value, json};
 use tempfile::TempDir;
+use tokio::runtime::Runtime;
 
 use crate::access_control::DENIED;
+use crate::administration::create_admin_client;
 use crate::fixture::{
     CHUNK_BYTES, Finished, PROGRAM, TestCluster, check_continuously, generate_content, run_command,
     wait_until,
@@ -233,6 +239,9 @@ fn seed_refuses_enrollment_and_the_last_three_voters_stay_until_others_are_promo
     }
     let warnings = get_totals(&cluster)["cluster_warnings"].to_string();
     assert!(warnings.contains("keep peer.pem on them") && warnings.contains("2 index peers"));
+    let retirement =
+        cluster.run(&["retire", "--timeout=1s", &cluster.peers()[1].address().to_string()]);
+    retirement.expect_failure(UNAVAILABLE, "add an index peer first");
     cluster.put("/data/file", b"new");
     for peer in &cluster.peers()[2..4] {
         fs::remove_file(peer.data_directory().join("machine.pem")).unwrap();
@@ -240,4 +249,44 @@ fn seed_refuses_enrollment_and_the_last_three_voters_stay_until_others_are_promo
     wait_for_totals(&cluster, "peers_by_role", json!({"index": 4, "storage": 2}));
     assert_eq!(get_totals(&cluster)["cluster_warnings"], json!([]));
     cluster.assert_content("/data/file", b"new");
+}
+
+#[test]
+fn interrupted_creation_survives_the_demotion_of_all_its_founders() {
+    let (cluster, runtime) = (TestCluster::start(8), Runtime::new().unwrap());
+    let (client, founder_indexes) =
+        (create_admin_client(&cluster, &runtime), cluster.list_unenrolled_peers(0));
+    runtime.block_on(async {
+        let (volume_id, mut voters) = (VolumeId::new("begun", 1), Vec::new());
+        for index in &founder_indexes {
+            let status = client.get_peer_status(cluster.peers()[*index].address()).await.unwrap();
+            let reservation = GroupRequest::Reserve(volume_id);
+            client.call_group_member(status.summary.contact, reservation).await.unwrap();
+            voters.push(status.summary.contact);
+        }
+        let creation = Mutation::CreateVolume { name: "begun".parse().unwrap(), volume_id, voters };
+        client.mutate(Group::Root, creation).await.unwrap();
+    });
+    cluster.enroll_peers(&founder_indexes, LIFETIME).unwrap();
+    cluster.wait_for_roles().unwrap();
+    cluster.kill_peers(&founder_indexes);
+    cluster.restart_peers(&founder_indexes).unwrap();
+    wait_for_deleted_databases(&cluster);
+    cluster.put("/begun/file", b"content");
+}
+
+#[test]
+fn bootstrap_founds_no_second_root_index_on_new_index_peers_beside_storage_peers() {
+    let cluster =
+        TestCluster::start_with(7, |options| options.certificate_lifetime = Some(LIFETIME));
+    let all_indexes = Vec::from_iter(0..cluster.peers().len());
+    cluster.kill_peers(&all_indexes);
+    fs::remove_file(cluster.admin_credential_path().with_added_extension("genesis")).unwrap();
+    // They replace index peers that are off. A restarted storage peer cannot prove the feature level.
+    for peer in cluster.peers().iter().filter(|peer| !peer.is_enrolled()) {
+        fs::remove_dir_all(peer.data_directory()).unwrap();
+    }
+    cluster.restart_peers(&all_indexes).unwrap();
+    wait_for_totals(&cluster, "peer_count", all_indexes.len().into());
+    cluster.run(&["bootstrap", "--timeout=3s"]).expect_failure(UNAVAILABLE, "root index");
 }
