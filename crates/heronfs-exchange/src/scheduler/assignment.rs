@@ -216,6 +216,7 @@ impl Scheduler {
         let factor = if source.is_local {
             LOCAL_SOURCE_FACTOR
         } else if !source.is_holder()
+            && self.window.is_fast()
             && (f64::EPSILON..holder_seconds).contains(&source.block_seconds)
         {
             // A reader with a faster uplink than the holders' needs a longer queue to use it.

@@ -47,21 +47,36 @@ pub(super) struct Budget {
     /// The long streams, and those of them with an active consumer.
     long_count: usize,
     active_count: u64,
+    /// The sum of [`get_link_weight`] over the active ones.
+    link_weight: f64,
     updated_at: BootTime,
+}
+
+/// Returns a stream's claim on the link. One that is shorter than a window cannot use a whole share.
+fn get_link_weight(block_count: u64) -> f64 {
+    (block_count as f64 / MAX_WINDOW_BLOCKS as f64).min(1.0)
 }
 
 impl Budget {
     pub fn new() -> Self {
-        let (long_count, active_count, updated_at) = Default::default();
-        Self { memory_limit: MAX_READ_AHEAD_BLOCKS, long_count, active_count, updated_at }
+        let (long_count, active_count, link_weight, updated_at) = Default::default();
+        Self {
+            memory_limit: MAX_READ_AHEAD_BLOCKS,
+            long_count,
+            active_count,
+            link_weight,
+            updated_at,
+        }
     }
 
-    pub fn add_long_stream(&mut self) {
+    pub fn add_long_stream(&mut self, block_count: u64) {
+        self.link_weight += get_link_weight(block_count);
         self.long_count += 1;
         self.active_count += 1;
     }
 
-    pub fn remove_long_stream(&mut self) {
+    pub fn remove_long_stream(&mut self, block_count: u64) {
+        self.link_weight -= get_link_weight(block_count);
         self.active_count = self.active_count.saturating_sub(1);
     }
 
@@ -70,20 +85,21 @@ impl Budget {
     }
 
     /// Returns the number of streams that share the link and the memory.
-    pub fn count_shares(&self) -> u64 {
-        self.active_count.max(1)
+    fn count_shares(&self) -> f64 {
+        self.link_weight.max(1.0)
     }
 
     /// Returns the length of each stream's window.
     pub fn get_window_count(&self) -> u64 {
-        (TOTAL_WINDOW_BLOCKS / self.count_shares()).clamp(MIN_READ_AHEAD_BLOCKS, MAX_WINDOW_BLOCKS)
+        (TOTAL_WINDOW_BLOCKS / self.active_count.max(1))
+            .clamp(MIN_READ_AHEAD_BLOCKS, MAX_WINDOW_BLOCKS)
     }
 }
 
 impl Scheduler {
     /// Returns the number of holders that fill one stream's share of the link.
     fn count_stream_holders(&self) -> f64 {
-        self.window.count_link_holders() / self.budget.count_shares() as f64
+        self.window.count_link_holders() / self.budget.count_shares()
     }
 
     fn count_segment_blocks(&self) -> f64 {
@@ -92,7 +108,7 @@ impl Scheduler {
 
     /// Returns the time of one block at one stream's share of the link.
     pub(super) fn get_stream_block_seconds(&self) -> f64 {
-        self.window.get_block_seconds() * self.budget.count_shares() as f64
+        self.window.get_block_seconds() * self.budget.count_shares()
     }
 
     /// Returns the number of blocks that a stream needs in loads of `load_length` blocks.
@@ -111,7 +127,8 @@ impl Scheduler {
     /// Returns the number of blocks that `stream` may keep for its consumer.
     pub(super) fn get_memory_count(&self, stream: &Stream) -> u64 {
         let deep_count = self.get_total_memory_count() - TOTAL_WINDOW_BLOCKS;
-        let count = self.budget.get_window_count() + deep_count / self.budget.count_shares();
+        let count = self.budget.get_window_count()
+            + (deep_count as f64 / self.budget.count_shares()) as u64;
         count.min(stream.read_ahead_count)
     }
 
@@ -139,8 +156,9 @@ impl Scheduler {
             stream.count_undelivered_blocks() + u64::from(self.chunk_size.block_count());
         let (window_count, seconds) =
             (self.budget.get_window_count(), self.get_stream_block_seconds());
+        let load_count = self.count_load_blocks(self.chunk_size.block_count()).into();
         block_count <= self.get_memory_count(stream)
-            && stream.is_consumer_faster(now, seconds, window_count)
+            && stream.is_consumer_faster(now, seconds, window_count.max(load_count))
     }
 
     /// Counts the streams, and takes the blocks above the total from stalled consumers.
@@ -155,7 +173,11 @@ impl Scheduler {
         let is_active = |stream: &&&mut Stream| stream.get_idle_time(now) < SHARE_TIMEOUT;
         self.budget = Budget {
             long_count: long_streams.clone().count(),
-            active_count: long_streams.filter(is_active).count() as u64,
+            active_count: long_streams.clone().filter(is_active).count() as u64,
+            link_weight: long_streams
+                .filter(is_active)
+                .map(|it| get_link_weight(it.block_count))
+                .sum(),
             updated_at: now,
             ..self.budget
         };

@@ -58,7 +58,11 @@ impl Scheduler {
     /// block has slack.
     pub(super) fn repeat_late_requests(&mut self, now: BootTime, is_link_idle: bool) {
         let request_limit = self.window.block_count() + usize::from(!is_link_idle);
-        let min_age = self.window.get_late_age() + Duration::from_secs_f64(MARGIN_SECONDS);
+        // On a full link a duplicate displaces another block, so a request must have stalled.
+        let min_age = match is_link_idle {
+            true => self.window.get_late_age() + Duration::from_secs_f64(MARGIN_SECONDS),
+            false => self.window.get_overdue_age() * OVERRUN_FACTOR,
+        };
         let mut candidates = Vec::new();
         for (&source_id, source) in self.sources.iter().filter(|(_, it)| !it.requests.is_empty()) {
             let live = source.requests.iter().enumerate().filter(|(_, it)| !it.is_superseded);
@@ -164,6 +168,7 @@ impl Scheduler {
             let mut blocks =
                 index..bounds.filter(|&bound| bound > index).min().unwrap_or(index + 1);
             unvisited.set_range(blocks.clone(), false);
+            blocks.end = blocks.clone().rfind(|&it| needed.contains(it)).unwrap_or(index) + 1;
             let is_sending = |load: &Load| {
                 load.is_loaded
                     && self.sources[&load.source_id]

@@ -228,7 +228,7 @@ impl Scheduler {
     pub fn open_stream(&mut self, block_count: u64) -> StreamId {
         let stream_id = self.allocate_id();
         if Self::is_long_stream(block_count) {
-            self.budget.add_long_stream();
+            self.budget.add_long_stream(block_count);
         }
         self.idle_streams.insert(stream_id, Stream::new(block_count));
         stream_id
@@ -240,7 +240,7 @@ impl Scheduler {
             self.streams.remove(&stream_id).or_else(|| self.idle_streams.remove(&stream_id));
         if let Some(stream) = stream.filter(|stream| stream.is_long) {
             self.report_holder_bound(&stream);
-            self.budget.remove_long_stream();
+            self.budget.remove_long_stream(stream.block_count);
         }
     }
 

@@ -62,6 +62,12 @@ impl RateFloor {
         self.peak_block_seconds.map_or(0.0, f64::recip).max(self.capacity_rate)
     }
 
+    /// Returns the peak that this reader has had, or else the capacity. The path from the holders can
+    /// be much slower than the link.
+    pub fn get_peak_rate(&self) -> f64 {
+        self.peak_block_seconds.map_or(self.capacity_rate, f64::recip)
+    }
+
     /// Only a higher capacity takes effect, so that an overstated one can decay.
     pub fn set_link_capacity(&mut self, capacity: u64) {
         if capacity > std::mem::replace(&mut self.capacity, capacity) {

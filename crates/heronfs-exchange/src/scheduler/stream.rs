@@ -149,8 +149,7 @@ impl Stream {
         let backlog_count = self.count_backlog();
         let seconds = backlog_count as f64 * self.get_consume_seconds().unwrap_or(block_seconds)
             + (now - self.consumed_at).as_secs_f64();
-        backlog_count < min_count / 2
-            || seconds < backlog_count.max(min_count) as f64 * block_seconds
+        backlog_count == 0 || seconds < backlog_count.max(min_count) as f64 * block_seconds
     }
 
     /// Returns whether the consumer is expected to read each chunk to its end.

@@ -171,17 +171,26 @@ impl Window {
 
     /// Returns whether blocks arrive at about the highest rate that they have had.
     pub fn is_link_full(&self) -> bool {
-        self.blocks_per_second * PROBE_GROWTH >= self.floor.get_target_rate() && !self.is_probing()
+        self.blocks_per_second * PROBE_GROWTH >= self.floor.get_peak_rate() && !self.is_probing()
     }
 
     fn is_probing(&self) -> bool {
         self.probed_seconds < PROBE_BLOCKS * self.holders.get_block_seconds()
     }
 
+    /// Returns the peak rate, or the current one if that is higher. A source on this host can exceed the
+    /// link's rate, so that counts only up to [`PROBE_GAIN`] times the peak.
+    fn get_recent_rate(&self) -> f64 {
+        match self.floor.get_peak_rate() {
+            0.0 => self.blocks_per_second,
+            peak_rate => self.blocks_per_second.clamp(peak_rate, peak_rate * PROBE_GAIN),
+        }
+    }
+
     /// Returns the blocks per second that the link is expected to carry.
     fn estimate_link_rate(&self) -> f64 {
         let gain = if self.is_probing() { PROBE_GAIN } else { 1.0 };
-        self.floor.get_target_rate().max(self.blocks_per_second * gain)
+        self.get_recent_rate() * gain
     }
 
     /// Returns the number of typical holders that fill the link.
@@ -191,7 +200,7 @@ impl Window {
 
     /// Returns whether the link needs about all the holders of a segment, or more.
     pub fn is_fast(&self) -> bool {
-        self.count_link_holders() >= FAST_LINK_HOLDERS
+        self.floor.get_peak_rate() * self.holders.get_block_seconds() >= FAST_LINK_HOLDERS
     }
 
     /// Returns the usual interval between two blocks.
@@ -201,7 +210,7 @@ impl Window {
 
     /// Returns the time that the link needs for one block.
     pub fn get_block_seconds(&self) -> f64 {
-        let rate = self.floor.get_target_rate().max(self.blocks_per_second);
+        let rate = self.get_recent_rate();
         if rate > 0.0 { rate.recip() } else { INITIAL_LATENCY.as_secs_f64() / MIN_BLOCKS }
     }
 
