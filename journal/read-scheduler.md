@@ -2,7 +2,7 @@
 
 The figure is p99 slowdown on the testbed: 100 peers, 200 Mbit/s links with 20 ms queues. "Measured" rows ran on an
 otherwise idle 32-core guest unless noted. "Modelled" rows run the real scheduler on modelled links, which in these
-steps were FIFO and lossless. [crowds.md](crowds.md) continues with the model in `scheduler/tests/model/`.
+steps were FIFO and lossless. [crowds.md](crowds.md) continues with the model in `scheduler/tests/model/`. [read-budget.md](read-budget.md) has the present design.
 
 ## Roofline
 

@@ -190,7 +190,8 @@ impl Window {
     /// Returns the blocks per second that the link is expected to carry.
     fn estimate_link_rate(&self) -> f64 {
         let gain = if self.is_probing() { PROBE_GAIN } else { 1.0 };
-        self.get_recent_rate() * gain
+        let rate = self.get_recent_rate();
+        rate.max(rate.min(self.blocks_per_second) * gain)
     }
 
     /// Returns the number of typical holders that fill the link.

@@ -310,12 +310,6 @@ fn scattered_copies_are_read_near_the_bound_of_their_live_holders() {
     assert!(worst_excess < 1.15, "{worst_excess} times the bound");
 }
 
-#[test]
-fn slow_consumer_uses_no_more_memory_than_a_fast_one() {
-    let peak_mib = run_scenario("slow-consumer", 16).peak_mib;
-    assert!(peak_mib < 320, "{peak_mib} MiB");
-}
-
 fn describe_percentiles(mut slowdowns: Vec<f64>) -> String {
     slowdowns.sort_by(f64::total_cmp);
     let [p50, p90, p99] = [50, 90, 99].map(|percent| slowdowns[slowdowns.len() * percent / 100]);

@@ -108,3 +108,15 @@ fn horizon_has_a_segment_for_each_holder_unless_memory_is_short() {
     assert_eq!(get_fast_horizon(4096).div_ceil(64), 10 * 64);
     assert_eq!(get_fast_horizon(64), MAX_WINDOW_BLOCKS);
 }
+
+#[test]
+fn consumer_that_leaves_a_few_blocks_untaken_ends_the_deep_read_ahead() {
+    let mut scenario = Scenario::new(&[Behavior::Healthy; 3]);
+    scenario.start_read(20);
+    scenario.run_steps(100);
+    let stream = scenario.scheduler.find_stream(scenario.stream_id).unwrap();
+    let is_faster = |millis| {
+        stream.is_consumer_faster(BootTime::ZERO + Duration::from_millis(millis), 1e-4, 1024)
+    };
+    assert_eq!([50, 200].map(is_faster), [true, false]);
+}
