@@ -115,11 +115,9 @@ impl Peer {
     /// Runs a random job, or reports the end of one. That may be a job from before the last close.
     fn advance_job(&mut self) {
         let Self { random, now, database, disk, jobs, .. } = self;
-        if jobs.is_empty() {
-            return;
-        }
         // The oldest job can stay behind many others.
-        let index = if random.random_ratio(1, 20) { 0 } else { jobs.len() - 1 };
+        let Some(last_index) = jobs.len().checked_sub(1) else { return };
+        let index = if random.random_ratio(1, 20) { 0 } else { last_index };
         match jobs.remove(index) {
             Job::Database(job) => jobs.push(Job::Finished(job.run())),
             Job::Disk(job) => {
@@ -160,9 +158,22 @@ impl Peer {
         jobs.extend(disk.new_jobs.drain(..).map(Job::Disk));
     }
 
-    fn run_step(&mut self) {
+    /// Checks that every change is acknowledged once the disk has space, without a further one.
+    fn wait_for_syncs(&mut self) {
+        self.storage.set_full(false);
+        for _ in 0..200 {
+            self.now += Duration::from_secs(1);
+            self.start_jobs();
+            self.advance_job();
+        }
+        assert!(self.states.iter().all(|(_, number)| self.database.is_synced(*number)));
+        self.states.drain(..self.states.len() - 1);
+    }
+
+    fn run_step(&mut self, has_disk_faults: bool) {
         match self.random.random_range(0..1000) {
             0..3 => self.cut_power(),
+            3..42 if !has_disk_faults => {}
             3 => self.reopen_database(),
             4 => {
                 self.database.close(true);
@@ -177,7 +188,17 @@ impl Peer {
             26..30 => self.database.write(|_| Ok(())).unwrap(),
             30..34 => self.database.request_checkpoint(),
             34..37 if !self.disk.is_full() => self.database.start_compaction(self.now, &mut 0),
-            37..60 => self.now += Duration::from_secs(1),
+            37..42 => {
+                self.wait_for_syncs();
+                self.storage.set_full(true);
+                self.change_store();
+                for _ in 0..4 {
+                    self.start_jobs();
+                    self.advance_job();
+                }
+                self.wait_for_syncs();
+            }
+            42..60 => self.now += Duration::from_secs(1),
             60..250 => self.change_store(),
             _ => self.advance_job(),
         }
@@ -192,20 +213,13 @@ impl Peer {
 fn database_opens_with_every_acknowledged_change_after_any_crash() {
     let range = std::env::var("HERONFS_SEED_RANGE").unwrap_or_else(|_| "0..8".to_owned());
     let (start, end) = range.split_once("..").expect("HERONFS_SEED_RANGE is START..END");
-    for seed in start.parse().unwrap()..end.parse().unwrap() {
+    for seed in start.parse::<u64>().unwrap()..end.parse().unwrap() {
         println!("seed {seed}");
         let mut peer = Peer::new(seed);
-        (0..STEP_COUNT).for_each(|_| peer.run_step());
-
-        // Without further faults, every change is acknowledged.
-        peer.storage.set_full(false);
-        for _ in 0..200 {
-            peer.now += Duration::from_secs(1);
-            peer.start_jobs();
-            peer.advance_job();
-        }
-        assert!(peer.states.iter().all(|(_, number)| peer.database.is_synced(*number)));
-        peer.states.drain(..peer.states.len() - 1);
+        // Most faults end the log, so with them its ring is rarely full.
+        let has_disk_faults = seed % 2 == 0;
+        (0..STEP_COUNT).for_each(|_| peer.run_step(has_disk_faults));
+        peer.wait_for_syncs();
         peer.cut_power();
     }
 }

@@ -88,6 +88,8 @@ fn old_and_wiped_voters_never_serve_an_old_version() {
     cluster.assert_content("/data/file", b"new");
     cluster.restart_peers(&current[1..]).unwrap();
     wait_for_voters(&cluster, 9);
+    let corrupt_path = get_index_path(&cluster, bad[0]).with_extension("corrupt");
+    assert!(!corrupt_path.exists(), "the old disk has counted as an empty one");
 }
 
 #[test]
