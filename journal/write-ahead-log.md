@@ -83,3 +83,35 @@ Of the simulator's seeds 10000 to 10999, one left a small index unavailable befo
 | 10858, with the log | Retirements shrank it to 4, and one voter was restored without the log. |
 
 A group of that size needs every voter for a recovery, and in a large cluster a peer without the log does not count, because a healthy peer lacks it too.
+
+## An independent review
+
+The review checked that no acknowledged entry or promise is lost, that a crash never leaves files that count as corrupt, that 0.2.0 opens the database before `upgrade finalize`, and that a
+lost log is detected. It found no loss without damage to the files, and three defects with it:
+
+| defect | fix |
+|---|---|
+| A close skipped its checkpoint while a write job waited for its thread. A busy voter whose log was deleted then discarded its index. | The close runs that job's writes. |
+| If all voters lost the log after a crash, their intact state files could never be opened again. | `heronfs salvage`. |
+| A second discard, of a database without any index, overwrote the files of the first. | Such a database is deleted instead. |
+
+For the second, opening the state file automatically was rejected for the reason above: three such voters could roll an index back silently. A checkpoint after a minute without writes would
+bound what a salvage lacks, which is now everything since the last checkpoint, however old. It was not built, because it breaks the rule that an idle group makes no fsync.
+
+Real peers ran beside four writers of `mkdir`, with 5 to 7,000 commits between faults. In each run, every acknowledged name was listed at the end, and no voter discarded its index:
+
+| fault | voters | rounds | acknowledged writes |
+|---|---|---|---|
+| `kill -9` of all voters or of one | 3, and 9 | 32, 16 | 52,192, 27,747 |
+| SIGTERM to all, and then their logs are deleted | 3 | 30 | 56,606 |
+| The logs are deleted under all running voters | 3 | 10 | 25,727 |
+| Another program keeps an 80 MiB tmpfs full, then `kill -9` of all. Reads worked after each restart on the full disks. | 3 | 9 | 20,154 |
+| Alternation between 0.2.0 and this release, then `kill -9` of all within 10 ms of the first `index.wal` | 3 | 9, twice | 12,324, 18,565 |
+
+`database/crash_tests.rs` drives the database without Raft, with entries of up to 10 MiB, stalled jobs, full disks, failed fsyncs, compactions and torn writes. 2,700 seeds of its first version and 600
+of the present one passed. Of six deliberate bugs it detects five; a ring that overruns a stalled checkpoint fails only `full_log_waits_for_a_stalled_checkpoint`.
+
+Two mechanisms had no test that failed without them: a close after an error must store nothing, and a checkpoint must complete the sync of a frame that found no space.
+`voter_replays_its_log_after_a_failed_job` passes without the first, probably because redb itself refuses to commit after a failed read. Both have a test now.
+
+Ordered nonces were checked only by reading: a call forms its request ID once, its abort uses the same one, and 96 bits stay random.
