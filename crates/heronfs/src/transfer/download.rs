@@ -39,7 +39,7 @@ const WINDOW_BYTES: u64 = 32 << 20;
 const SOURCE_ATTRIBUTE: &str = "user.heronfs.source";
 
 /// Returns the number of concurrent downloads that the limit on open files allows.
-fn compute_concurrency() -> usize {
+pub(super) fn compute_concurrency() -> usize {
     (ControlPool::get_connection_limit() / DESCRIPTORS_PER_FILE).clamp(1, MAX_CONCURRENT_FILES)
 }
 

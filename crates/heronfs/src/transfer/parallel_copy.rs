@@ -15,7 +15,7 @@ use heronfs_proto::index::Entry;
 use heronfs_proto::path::RemotePath;
 use heronfs_proto::{CHUNKS_PER_SEGMENT, ChunkSize};
 
-use super::download::{write_blocks, write_locally};
+use super::download::{compute_concurrency, write_blocks, write_locally};
 
 /// The holders of this many segments fill a link of 25 times their own.
 const MAX_STREAM_COUNT: u64 = 8;
@@ -64,11 +64,11 @@ fn count_bytes(blocks: &[Bytes]) -> u64 {
     blocks.iter().map(|block| block.len() as u64).sum()
 }
 
-/// Returns ranges of whole segments that have different holders. One stream of a striped file uses all.
-fn split_content(size: u64, is_striped: bool, chunk_size: ChunkSize) -> Vec<Range<u64>> {
+/// Returns up to `max_count` ranges of whole segments, which have different holders.
+fn split_content(size: u64, max_count: u64, chunk_size: ChunkSize) -> Vec<Range<u64>> {
     let segment_bytes = chunk_size.get_chunk_offset(CHUNKS_PER_SEGMENT);
     let segment_count = size.div_ceil(segment_bytes);
-    let stream_count = if is_striped { 1 } else { segment_count.min(MAX_STREAM_COUNT) };
+    let stream_count = segment_count.min(max_count);
     let get_offset = |index: u64| (segment_count * index / stream_count * segment_bytes).min(size);
     (0..stream_count).map(|index| get_offset(index)..get_offset(index + 1)).collect()
 }
@@ -97,7 +97,9 @@ pub(super) async fn copy_content_in_parallel(
         let batches = stream.map_ok(move |it| stream::try_unfold((it, start), receive_batch));
         Box::pin(batches.try_flatten_stream())
     };
-    let ranges = split_content(size, is_striped, client.parameters().chunk_size);
+    // One stream of a striped file uses all holders. Each stream needs the descriptors of a download.
+    let max_count = if is_striped { 1 } else { MAX_STREAM_COUNT.min(compute_concurrency() as u64) };
+    let ranges = split_content(size, max_count, client.parameters().chunk_size);
     stream::select_all(ranges.into_iter().map(read_range))
         .map(|result| result.with_context(|| format!("cannot read {remote}")))
         .try_for_each_concurrent(MAX_CONCURRENT_WRITES, |(offset, blocks)| {
@@ -117,10 +119,10 @@ mod tests {
     #[test]
     fn ranges_cover_the_file_in_whole_segments() {
         let segment_bytes = 256 << 20;
-        for (size, is_striped, expected_count) in
-            [(1, false, 1), (segment_bytes + 1, false, 2), (5 << 30, false, 8), (5 << 30, true, 1)]
+        for (size, max_count, expected_count) in
+            [(1, 8, 1), (segment_bytes + 1, 8, 2), (5 << 30, 8, 8), (5 << 30, 1, 1)]
         {
-            let ranges = split_content(size, is_striped, ChunkSize::DEFAULT);
+            let ranges = split_content(size, max_count, ChunkSize::DEFAULT);
             assert_eq!((ranges.len(), ranges[0].start), (expected_count, 0));
             assert!(ranges.iter().all(|it| !it.is_empty() && it.start % segment_bytes == 0));
             assert!(ranges.windows(2).all(|pair| pair[0].end == pair[1].start));
