@@ -2,12 +2,17 @@
 //! on another connection, or on the client's own exchange.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use heronfs_exchange::Extent;
-use heronfs_proto::ChunkSize;
+use heronfs_proto::{BootTime, Capability, ChunkSize};
 
 use crate::extent::slice_extent;
 use crate::protocol::Limits;
+
+/// The cache may keep a capability for this long after its replacement. Servers refuse one 3 minutes
+/// after it has become outdated, and a client learns of that within one.
+const MAX_OUTDATED_TIME: Duration = Duration::from_secs(90);
 
 #[derive(Default)]
 pub(super) struct Demand {
@@ -20,9 +25,21 @@ pub(super) struct Demand {
     pub consumed_count: u64,
     /// The stream was dropped.
     pub is_closed: bool,
+    /// The number of times that the capability of `extents` was replaced.
+    renewal_count: u64,
 }
 
 impl Demand {
+    /// Gives `capability` to all extents. Returns whether they had another.
+    pub fn update_capability(&mut self, capability: &Capability) -> bool {
+        let is_changed = self.extents.front().is_some_and(|it| it.capability != *capability);
+        if is_changed {
+            self.extents.iter_mut().for_each(|extent| extent.capability = capability.clone());
+            self.renewal_count += 1;
+        }
+        is_changed
+    }
+
     /// Returns whether the cache owes a block.
     pub fn is_block_due(&self) -> bool {
         self.received_count < self.get_due_count()
@@ -85,12 +102,28 @@ pub(super) struct Forwarded {
     /// Counted from the start of the stream.
     extent_count: usize,
     limits: Limits,
+    renewal_count: u64,
+    /// The time of each renewal, and `extent_count` then, until those extents are finished.
+    renewals: VecDeque<(BootTime, usize)>,
 }
 
 impl Forwarded {
     pub fn new(demand: &Demand) -> Self {
         let (start, extent_count) = (demand.received_count, demand.finished_extent_count);
-        Self { start, extent_count, limits: Limits::default() }
+        let (renewal_count, renewals) = (demand.renewal_count, VecDeque::new());
+        Self { start, extent_count, limits: Limits::default(), renewal_count, renewals }
+    }
+
+    /// Notes the renewals of `demand`. Returns whether the cache still has an extent whose capability
+    /// can expire soon, as a slow consumer's extents are pushed up to 4 GiB ahead.
+    pub fn check_capability_expiry(&mut self, demand: &Demand) -> bool {
+        let now = BootTime::now();
+        if std::mem::replace(&mut self.renewal_count, demand.renewal_count) != demand.renewal_count
+        {
+            self.renewals.push_back((now, self.extent_count));
+        }
+        self.renewals.retain(|&(_, extent_count)| extent_count > demand.finished_extent_count);
+        self.renewals.front().is_some_and(|&(renewed_at, _)| now - renewed_at > MAX_OUTDATED_TIME)
     }
 
     /// Returns the new ones among the first `max_extent_count` extents, and the limits relative to the

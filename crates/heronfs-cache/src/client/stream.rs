@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use heronfs_exchange::{
     BlockStream, DeliveredBlock, Extent, Locator, MAX_READ_AHEAD_BLOCKS, StreamEvent,
 };
+use heronfs_proto::Capability;
 use tokio::sync::{mpsc, watch};
 
 use super::SharedState;
@@ -82,6 +83,14 @@ impl CachedStream {
             Route::Cache { demand, .. } => {
                 demand.send_modify(|demand| demand.extents.push_back(extent))
             }
+        }
+    }
+
+    /// Replaces the capability of the extents that the cache serves. The exchange has its own
+    /// [`update_capability`](heronfs_exchange::Exchange::update_capability).
+    pub fn update_capability(&self, capability: &Capability) {
+        if let Route::Cache { demand, .. } = &self.route {
+            demand.send_if_modified(|demand| demand.update_capability(capability));
         }
     }
 

@@ -127,7 +127,8 @@ impl Transfer {
         }
     }
 
-    /// Returns once the stream is dropped or needs no connection, which another can then use.
+    /// Returns once the stream is dropped, needs a new connection, or needs none. Another stream can
+    /// then use this one.
     async fn use_connection(&self, dial: Dial) -> Result<(), Failure> {
         let mut connection = self.shared.connector.finish_dial(dial).await?;
         let (mut reader, mut writer) = connection.socket.split();
@@ -186,6 +187,10 @@ impl Transfer {
                 }
                 if !demand.is_block_due() && (demand.is_closed || !demand.has_work()) {
                     break;
+                }
+                // The next connection pushes the extents again, with the new capability.
+                if forwarded.check_capability_expiry(&demand) {
+                    return Ok(false);
                 }
                 let max_count = memory.get().map_or(INITIAL_PUSHED_EXTENTS, |_| MAX_PUSHED_EXTENTS);
                 let (extents, limits) = forwarded.take_changes(&demand, max_count);

@@ -1,15 +1,16 @@
 //! When a client leaves the cache, and what it holds afterwards.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use futures::FutureExt;
-use heronfs_exchange::{Locator, MAX_READ_AHEAD_BLOCKS, StreamEvent};
-use heronfs_proto::BootTime;
+use heronfs_exchange::{Locator, MAX_READ_AHEAD_BLOCKS, Origin, StreamEvent};
+use heronfs_proto::{Access, BootTime, GrantRemoval, Revocations};
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::{READ_TIMEOUT, ReadResult, open_stream};
 use crate::start_with_long_file;
+use crate::volume::VOLUME_ID;
 
 #[test]
 fn paused_stream_takes_only_its_window_after_a_fallback() {
@@ -56,4 +57,37 @@ fn read_through_the_cache_outlasts_its_timeout_while_later_blocks_arrive() {
     let handle = scenario.cluster.start_read(scenario.describe_whole_read(blob.clone()));
     assert!(scenario.cluster.finish_read(handle).is_complete);
     assert!(scenario.is_read_from_cache(&blob));
+}
+
+#[test]
+fn slow_stream_keeps_the_cache_after_the_end_of_its_first_capability() {
+    let (mut scenario, blob) = start_with_long_file(Duration::ZERO);
+    assert!((0..3).any(|_| scenario.is_read_from_cache(&blob)));
+    let sequence = scenario.sequence + 1;
+    let renewed = scenario.cluster.issue_capability(&scenario.user, &blob, sequence + 1);
+    let (read, volume) = (scenario.describe_whole_read(blob), scenario.cluster.volume.clone());
+    let handle = scenario.cluster.readers.runtime.spawn(async move {
+        let mut stream = open_stream(&read, heronfs_cache::Host::create_locator(&volume));
+        let mut origins = Vec::new();
+        while origins.len() < 140 {
+            stream.advance(origins.len() as u64, 1);
+            if let Some(StreamEvent::Blocks(blocks)) = stream.receive_event().await {
+                origins.extend(blocks.iter().map(|delivered| delivered.origin));
+            }
+            stream.update_capability(&renewed);
+            sleep(Duration::from_secs(1)).await;
+        }
+        ReadResult { origins, is_complete: true }
+    });
+    let expired_at = BootTime::now() + Duration::from_secs(120);
+    scenario.cluster.run_until("the capability expires", |_| BootTime::now() >= expired_at);
+    // Like an expiry, this refuses the capabilities below `sequence`.
+    let (user, time) = (scenario.user.identity().name.clone(), SystemTime::now().into());
+    let (volume_id, remaining_access) = (VOLUME_ID, Access::None);
+    let grant_removals = vec![GrantRemoval { user, volume_id, remaining_access, sequence, time }];
+    let revocations = Revocations { grant_removals, ..Revocations::default() };
+    scenario.cluster.network.add_revocations(revocations);
+    scenario.cluster.run_until("the read ends", |_| handle.is_finished());
+    let origins = scenario.cluster.finish_read(handle).origins;
+    assert!(origins.iter().all(|origin| *origin == Origin::Cache), "{origins:?}");
 }

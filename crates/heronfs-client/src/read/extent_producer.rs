@@ -92,6 +92,7 @@ impl ExtentProducer {
 
     /// Lets the exchange fetch `read_ahead_count` blocks beyond those consumed.
     pub async fn feed_extents(&mut self, read_ahead_count: u64) -> Result<()> {
+        self.blocks.update_capability(&self.version.get_capability());
         let end = self.consumed_block_count + read_ahead_count.min(self.blocks.get_horizon());
         while !self.unpushed.is_empty() && self.can_push_extent() && self.pushed_block_count < end {
             self.push_next_extent().await?;
