@@ -8,6 +8,7 @@ mod node;
 mod read_ahead;
 mod run_stream;
 mod stream;
+mod stream_rate;
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::ops::Range;

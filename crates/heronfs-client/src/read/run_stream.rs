@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use heronfs_proto::BLOCK_BYTES;
+use heronfs_proto::{BLOCK_BYTES, BootTime};
 use tokio::sync::watch;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
@@ -18,6 +18,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::ReadStream;
 use super::access_pattern::MAX_GAP_BYTES;
 use super::file::PinnedVersion;
+use super::stream_rate::STREAM_RATE;
 use crate::{Error, Result};
 
 /// A run keeps at most this much beyond its reads, and the open streams of a process share a total.
@@ -100,6 +101,21 @@ struct State {
 impl State {
     fn needs_bytes(&self) -> bool {
         self.buffer.range.end < self.window_end.min(self.read_end + get_buffer_limit())
+    }
+
+    /// Frees the bytes well before `offset` and before each unfinished read.
+    fn remove_passed_pieces(&mut self, offset: u64) {
+        // The kernel's concurrent reads can arrive out of order.
+        let offset = self.pending_starts.iter().copied().fold(offset, u64::min);
+        let kept_bytes = MAX_GAP_BYTES.min(get_buffer_limit());
+        self.buffer.remove_pieces_before(offset.saturating_sub(kept_bytes));
+    }
+
+    /// A scan that skips cached bytes can be far ahead of the stream, and does not need those.
+    fn append_batch(&mut self, batch: Vec<Bytes>) {
+        self.buffer.range.end += batch.iter().map(|it| it.len() as u64).sum::<u64>();
+        self.buffer.pieces.extend(batch);
+        self.remove_passed_pieces(self.read_end.saturating_sub(get_buffer_limit()));
     }
 }
 
@@ -186,10 +202,7 @@ impl Drop for RunRead {
         self.run.state.send_if_modified(|state| {
             let index = state.pending_starts.iter().position(|&start| start == self.range.start);
             state.pending_starts.swap_remove(index.expect("the read was added"));
-            // The kernel's concurrent reads can arrive out of order.
-            let kept_start = self.range.start.saturating_sub(MAX_GAP_BYTES.min(get_buffer_limit()));
-            let kept_start = state.pending_starts.iter().copied().fold(kept_start, u64::min);
-            state.buffer.remove_pieces_before(kept_start);
+            state.remove_passed_pieces(self.range.start);
             false
         });
     }
@@ -222,11 +235,11 @@ async fn fill_buffer(version: &Arc<PinnedVersion>, state: &watch::Sender<State>)
         let block_count = window_end.div_ceil(block_length).saturating_sub(position / block_length);
         stream.limit_read_ahead(block_count);
         if needs_bytes && position < size {
+            let started_at = BootTime::now();
             let batch = stream.next_batch().await?;
-            state.send_modify(|state| {
-                state.buffer.range.end += batch.iter().map(|it| it.len() as u64).sum::<u64>();
-                state.buffer.pieces.extend(batch);
-            });
+            state.send_modify(|state| state.append_batch(batch));
+            let byte_count = state.borrow().buffer.range.end - position;
+            STREAM_RATE.lock().record_batch(byte_count, BootTime::now() - started_at);
             continue;
         }
         stream.start_fetching().await?;
@@ -243,5 +256,22 @@ async fn fill_buffer(version: &Arc<PinnedVersion>, state: &watch::Sender<State>)
         {
             return Ok(());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn buffer_keeps_no_gap_that_a_waiting_read_has_skipped() {
+        let range = 50 << 20..(50 << 20) + 4096;
+        let mut state =
+            State { read_end: range.end, pending_starts: vec![range.start], ..State::default() };
+        for value in 0..52 {
+            state.append_batch(vec![vec![value; 1 << 20].into()]);
+            assert!(state.buffer.pieces.len() <= 5, "{:?} is buffered", state.buffer.range);
+        }
+        assert_eq!(state.buffer.get_pieces(&range).unwrap().concat(), [50; 4096]);
     }
 }
