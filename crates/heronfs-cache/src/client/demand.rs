@@ -116,8 +116,7 @@ impl Forwarded {
 
     /// Notes the renewals of `demand`. Returns whether the cache still has an extent whose capability
     /// can expire soon, as a slow consumer's extents are pushed up to 4 GiB ahead.
-    pub fn check_capability_expiry(&mut self, demand: &Demand) -> bool {
-        let now = BootTime::now();
+    pub fn check_capability_expiry(&mut self, demand: &Demand, now: BootTime) -> bool {
         if std::mem::replace(&mut self.renewal_count, demand.renewal_count) != demand.renewal_count
         {
             self.renewals.push_back((now, self.extent_count));
@@ -146,5 +145,24 @@ impl Forwarded {
         limits.received_count = demand.received_count - self.start;
         self.limits = limits;
         (demand.extents.range(indexes).cloned().collect(), is_changed.then_some(limits))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn capability_expires_only_for_unfinished_extents_from_before_a_renewal() {
+        let mut demand = Demand::default();
+        let mut forwarded = Forwarded { extent_count: 5, ..Forwarded::new(&demand) };
+        let get_time = |seconds| BootTime::ZERO + Duration::from_secs(seconds);
+        assert!(!forwarded.check_capability_expiry(&demand, get_time(1000)));
+        demand.renewal_count += 1;
+        assert!(!forwarded.check_capability_expiry(&demand, get_time(2000)));
+        (forwarded.extent_count, demand.finished_extent_count) = (9, 4);
+        assert!(forwarded.check_capability_expiry(&demand, get_time(2100)));
+        demand.finished_extent_count = 5;
+        assert!(!forwarded.check_capability_expiry(&demand, get_time(2100)));
     }
 }

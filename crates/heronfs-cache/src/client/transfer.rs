@@ -189,7 +189,7 @@ impl Transfer {
                     break;
                 }
                 // The next connection pushes the extents again, with the new capability.
-                if forwarded.check_capability_expiry(&demand) {
+                if forwarded.check_capability_expiry(&demand, BootTime::now()) {
                     return Ok(false);
                 }
                 let max_count = memory.get().map_or(INITIAL_PUSHED_EXTENTS, |_| MAX_PUSHED_EXTENTS);

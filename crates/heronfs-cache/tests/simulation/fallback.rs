@@ -68,14 +68,17 @@ fn slow_stream_keeps_the_cache_after_the_end_of_its_first_capability() {
     let (read, volume) = (scenario.describe_whole_read(blob), scenario.cluster.volume.clone());
     let handle = scenario.cluster.readers.runtime.spawn(async move {
         let mut stream = open_stream(&read, heronfs_cache::Host::create_locator(&volume));
-        let mut origins = Vec::new();
-        while origins.len() < 140 {
-            stream.advance(origins.len() as u64, 1);
-            if let Some(StreamEvent::Blocks(blocks)) = stream.receive_event().await {
-                origins.extend(blocks.iter().map(|delivered| delivered.origin));
-            }
+        // The window has 128 of the 176 blocks, so the connection stays in use.
+        for consumed_count in 0..=48 {
+            stream.advance(consumed_count, MAX_READ_AHEAD_BLOCKS);
+            sleep(Duration::from_secs(3)).await;
             stream.update_capability(&renewed);
-            sleep(Duration::from_secs(1)).await;
+        }
+        let mut origins = Vec::new();
+        while let Ok(Some(StreamEvent::Blocks(blocks))) =
+            timeout(Duration::from_secs(1), stream.receive_event()).await
+        {
+            origins.extend(blocks.iter().map(|delivered| delivered.origin));
         }
         ReadResult { origins, is_complete: true }
     });
@@ -89,5 +92,5 @@ fn slow_stream_keeps_the_cache_after_the_end_of_its_first_capability() {
     scenario.cluster.network.add_revocations(revocations);
     scenario.cluster.run_until("the read ends", |_| handle.is_finished());
     let origins = scenario.cluster.finish_read(handle).origins;
-    assert!(origins.iter().all(|origin| *origin == Origin::Cache), "{origins:?}");
+    assert_eq!(origins, [Origin::Cache; 176]);
 }
