@@ -112,3 +112,19 @@ Writers of one file spin on its inode's lock. So `get` has one, and on tmpfs a m
 Loaded, `get` went from 0.94 GB/s at 1.48 to 1.17 at 1.72, and `cat` into a pipe from 1.32 at 1.33 to 1.47 at 1.02.
 
 An S3 GET was not changed. Its profile is that of `cat` and one more TCP connection, 1.3 in all, without a copy of its own.
+
+## Independent test
+
+One run each, with a debug build on a loaded machine. No read returned a wrong byte. Tried: `get` of striped, unstriped, multipart and edited files; a full tmpfs; a paused client;
+a paused or killed peer or holder; a replacement; `cat` through `tee`, and spliced to a socket that pauses; 25 killed readers, after which the peer freed all shared memory;
+8 threads that seek in one mounted file; and release 0.2.0 as the client and as the peer.
+
+| defect | before | fix | after |
+|---|---|---|---|
+| The 8 streams of `get` used up a limit of 20 descriptors. | It timed out. | One stream for each 32 descriptors. | It succeeds. |
+| Extents go to the peer up to 4 GiB ahead, each with the capability of that time. | Simulated: a slow stream left the cache when that ended. | The client replaces the capability, and reconnects before the old one expires. A new request would avoid the reconnection, but a peer of 0.2.0 would not know it. | It stays. |
+| A job reads 1 MiB of each of 12 files, and keeps them open. | 403 MiB fetched; 0.2.0 fetched 62. | A scan counts as a prefix from its start, not from its close. | 122 MiB |
+| Through the peer, holes were judged by a link of 10 Gbit/s. | At 200 Mbit/s, 10 ascending reads of evicted pages took 4.4 s and 102 MiB. | The process measures the rate of its runs. | 0.01 s, below 1 MiB |
+| A run buffered the whole gap before a hole. | Up to 75 MB for each run, by its constants. | It frees those bytes as they arrive. | At most 5 MiB in the test |
+
+The first file that a process leaves open after 1 MiB still costs its whole permitted read-ahead on a fast link: 158 MiB over loopback, against 5 of release 0.2.0.
