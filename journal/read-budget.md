@@ -82,8 +82,8 @@ The remaining loss is in the weakest segments, whose holders still send each blo
 ## Equal links
 
 Simulated `cold-half` has a p50 of 1.021 and a p99 of 1.053, against 1.021 and 1.052. Measured on a `disks` of 30 hosts and files of 48 to 64 MiB, with the default cache, 0.2.0 had 1.055 and 1.13.
-This scheduler had 1.083 and 1.23 while the cost for fast readers also applied to slow ones and a hedge could load only blocks that had arrived, and then 1.079 and 1.17. Its slowest reads lost a steady 6%, presumably to requests
-that were repeated on a full link, which now needs a stall.
+This scheduler had 1.083 and 1.23 while the cost for fast readers also applied to slow ones and a hedge could load only blocks that had arrived, and then 1.079 and 1.17. Its slowest reads lost a steady 6%. Repeating a request
+on a full link only after a stall gave 1.062 and 1.16. The rest of the gap is idle time, 0.1 s more in the slowest tenth, and was not traced.
 
 The overload test of the owners' share passed only for its seed: others gave 0.59 to 0.81. A peer that starts under load now pauses once to see the owner, and 6 seeds give 0.92 to 0.95.
 
