@@ -2,13 +2,14 @@
 
 import os
 import random
+import subprocess
 import tempfile
 from pathlib import Path
 
 import boto3
 import pytest
 
-from local_cluster import ACCESS_KEY, SECRET_KEY, pause_processes, start_cluster
+from local_cluster import ACCESS_KEY, BINARY, SECRET_KEY, pause_processes, start_cluster
 
 MIB = 1 << 20
 CONTENT_BYTES = 22 * MIB + 5
@@ -51,6 +52,14 @@ def test_file_and_pipe_have_the_same_content_and_hash(cluster, volume_directory,
     assert entries[0]["stripe_width"] == 6
     assert entries[0]["blake3"] == entries[1]["blake3"]
     cluster.run("fsck", "/data")
+
+
+@pytest.mark.parametrize("limit_bytes", [0, 200_000])
+def test_pipe_is_stored_under_a_file_size_limit(cluster, limit_bytes):
+    content = os.urandom(CONTENT_BYTES)
+    argv = ["prlimit", f"--fsize={limit_bytes}", BINARY, "put", "-", "/data/limited"]
+    subprocess.run(argv, env=cluster.environment, input=content, capture_output=True, check=True)
+    assert cluster.run("cat", "/data/limited").stdout == content
 
 
 def test_draft_is_right_after_changes_to_its_unsent_chunks(cluster, volume_directory):

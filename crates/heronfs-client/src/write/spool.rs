@@ -10,6 +10,7 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use heronfs_transfer::PooledBuffer;
 use rustix::fs::{Mode, OFlags, fstatfs};
+use rustix::process::{Resource, getrlimit};
 
 /// A file is freed when its last chunk has been read, usually before the kernel has written it.
 const FILE_BYTES: u64 = 64 << 20;
@@ -26,6 +27,8 @@ pub(super) struct Spool {
     has_failed_write: Arc<AtomicBool>,
     file: Weak<File>,
     file_bytes: u64,
+    /// [`FILE_BYTES`], or `RLIMIT_FSIZE`, beyond which a write would end the process with `SIGXFSZ`.
+    max_file_bytes: u64,
 }
 
 /// Space for one chunk.
@@ -51,6 +54,7 @@ impl Spool {
             has_failed_write: Arc::default(),
             file: Weak::new(),
             file_bytes: 0,
+            max_file_bytes: getrlimit(Resource::Fsize).current.unwrap_or(u64::MAX).min(FILE_BYTES),
         }
     }
 
@@ -60,7 +64,8 @@ impl Spool {
         if total_bytes > limit_bytes || self.has_failed_write.load(Ordering::Relaxed) {
             return None;
         }
-        let file = self.file.upgrade().filter(|_| self.file_bytes < FILE_BYTES);
+        let max_offset = self.max_file_bytes.checked_sub(length as u64)?;
+        let file = self.file.upgrade().filter(|_| self.file_bytes <= max_offset);
         let file = file.or_else(|| self.create_file())?;
         let status = fstatfs(&file).ok()?;
         let mut usable_bytes = status.f_bavail * status.f_bsize as u64 + total_bytes;
