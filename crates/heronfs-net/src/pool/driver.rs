@@ -265,8 +265,8 @@ impl LinkDriver {
                     else {
                         continue;
                     };
-                    if release.is_below(FeatureLevel::LEVEL_2) {
-                        responder.reply(Response::Denied(UPGRADE_STEP.to_owned()));
+                    if let Some(cause) = release.find_denial_cause(&request) {
+                        responder.reply(Response::Denied(cause.to_owned()));
                         continue;
                     }
                     if is_storage_peer && !request.is_permitted_to_storage_peer() {

@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use heronfs_net::{Connection, ConnectionKind, ControlEvent, ControlPool, Network};
 use heronfs_proto::codec::{decode_message, encode_message};
-use heronfs_proto::control::{CallError, PeerMessage, Request, Response, VoterRegistration};
+use heronfs_proto::control::{
+    CallError, PeerMessage, Request, Response, Subject, VoterRegistration,
+};
 use heronfs_proto::index::{IndexRequest, Query};
-use heronfs_proto::{FeatureLevel, FeatureLevels, RingKey};
+use heronfs_proto::{BlobId, FeatureLevel, FeatureLevels, RingKey, SegmentId, VolumeId};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -165,6 +167,34 @@ async fn client_that_states_no_level_is_asked_and_is_served_only_from_level_2() 
             let is_denied =
                 matches!(response, Response::Denied(cause) if cause.contains("upgrade"));
             assert_eq!((call_id, is_denied), (expected_id, supported == FeatureLevel::MIN));
+        }
+    }
+}
+
+#[tokio::test]
+async fn client_of_level_2_cannot_look_up_the_holders_of_a_pack() {
+    let cluster = Cluster::new();
+    let (mut peer, user) = (TestPeer::start(cluster.create_peer()), cluster.create_user("analyst"));
+    for (level, sequence, is_denied) in
+        [(2, 1, false), (3, BlobId::PACK_MARK, false), (2, BlobId::PACK_MARK + 1, true)]
+    {
+        let connection = user.connect(peer.contact.into(), ConnectionKind::Client);
+        let mut connection = connection.await.unwrap();
+        let levels = FeatureLevels { finalized: FeatureLevel::MIN, supported: FeatureLevel(level) };
+        let response = Response::FeatureLevels(levels);
+        write_frame(&mut connection, Frame::Response { call_id: 0, response }).await;
+        let blob_id = BlobId { volume_id: VolumeId(1), epoch: 0, sequence };
+        let subject = Subject::Holders(SegmentId { blob_id, index: 0 });
+        for request in [Request::Locate(subject), Request::Resolve(subject)] {
+            write_frame(&mut connection, Frame::Request { call_id: 7, request }).await;
+            if !is_denied {
+                let event = peer.receive_event().await;
+                let ControlEvent::Request { responder, .. } = event else { panic!("{event:?}") };
+                responder.reply(Response::Copies(Vec::new()));
+            }
+            let frame = decode_message(&read_bytes(&mut connection).await).unwrap();
+            let Frame::Response { response, .. } = frame else { panic!("{frame:?}") };
+            assert_eq!(matches!(response, Response::Denied(_)), is_denied, "{response:?}");
         }
     }
 }

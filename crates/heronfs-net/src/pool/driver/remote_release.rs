@@ -8,7 +8,7 @@ use std::io;
 use std::sync::Arc;
 
 use heronfs_proto::codec::encode_message;
-use heronfs_proto::control::{Request, Response};
+use heronfs_proto::control::{Request, Response, Subject};
 use heronfs_proto::{FeatureLevel, Role};
 use tokio::io::AsyncRead;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -18,6 +18,8 @@ use crate::pool::wire::{Frame, FrameReader, UnknownFrame};
 
 pub(super) const UPGRADE_STEP: &str = "release 0.1.0 cannot run beside release 0.3.0 or later; \
     stop every heronfs program of 0.1.0, upgrade it, and start it again";
+const PACK_UPGRADE_STEP: &str = "a file is stored in a format of feature level 3, but this client \
+    supports level 2; upgrade the client to heronfs 0.3.0 or later";
 
 pub(super) struct RemoteRelease {
     /// It is known once [`Self::read_frame`] has returned a request.
@@ -34,6 +36,21 @@ impl RemoteRelease {
 
     pub fn is_below(&self, level: FeatureLevel) -> bool {
         self.supported_level.is_some_and(|supported| supported.min(FeatureLevel::MAX) < level)
+    }
+
+    /// Returns why the release is too old for `request`, if it is.
+    pub fn find_denial_cause(&self, request: &Request) -> Option<&'static str> {
+        match request {
+            _ if self.is_below(FeatureLevel::LEVEL_2) => Some(UPGRADE_STEP),
+            // Release 0.2.0 asks for the wrong segment, and would report the file as lost.
+            Request::Locate(Subject::Holders(segment_id))
+            | Request::Resolve(Subject::Holders(segment_id))
+                if segment_id.blob_id.is_packed() && self.is_below(FeatureLevel::LEVEL_3) =>
+            {
+                Some(PACK_UPGRADE_STEP)
+            }
+            _ => None,
+        }
     }
 
     /// Like [`FrameReader::read_frame`], but it returns no request while the level is unknown.
