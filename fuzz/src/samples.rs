@@ -63,12 +63,14 @@ pub fn list_index_requests() -> Vec<IndexRequest> {
             content: Content::default(),
             slices: vec![BlobSlice { blob_index: 0, offset: 1, length: 2 }],
             attributes: attributes(),
+            reader_level: None,
         },
         Mutation::Copy {
             source: file(),
             source_version: None,
             destination: parse_path("c").into(),
             attributes: attributes(),
+            reader_level: None,
         },
         Mutation::Rename { source: parse_path("c"), destination: parse_path("d/e").into() },
         Mutation::CreateSymlink {

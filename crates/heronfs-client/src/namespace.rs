@@ -222,6 +222,7 @@ impl Client {
             source_version: Some(entry.version),
             destination: options.build_destination(destination),
             attributes: options.attributes,
+            reader_level: entry.select_reader_level(),
         };
         let build_change_error =
             || Error::Unavailable(format!("{source} was replaced or removed during its copy"));

@@ -193,6 +193,7 @@ async fn mutation_that_shares_a_blob_without_holders_is_refused() {
         source_version: None,
         destination: path.path.clone().into(),
         attributes: Default::default(),
+        reader_level: None,
     };
     let short_timeout_client = client.with_timeout(Duration::from_millis(500));
     let result = short_timeout_client.mutate_with_blobs(&path.volume, mutation, &entry.blobs).await;

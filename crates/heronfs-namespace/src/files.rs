@@ -1,14 +1,15 @@
 //! The mutations that create, change, move and copy entries.
 
-use heronfs_proto::PeerId;
 use heronfs_proto::index::{
     AttributeChange, Attributes, BlobExtent, Condition, Content, Destination, Entry, EntryKind,
     IndexError, Metadata, NodeHistory, RetirementCause, VersionId,
 };
 use heronfs_proto::path::{MAX_PATH_BYTES, VolumePath};
+use heronfs_proto::{FeatureLevel, PeerId};
 
 use crate::ReplayRules;
 use crate::error::{Result, check_argument, check_limit};
+use crate::queries::check_reader_level;
 use crate::records::Node;
 use crate::state::WritableState;
 use crate::superseded::is_superseded_by;
@@ -115,10 +116,15 @@ impl WritableState<'_> {
         source_version: Option<VersionId>,
         destination: &Destination,
         attributes: &Attributes,
+        reader_level: Option<FeatureLevel>,
     ) -> Result<Entry> {
         let entry = self.resolve_version(source, source_version)?.entry;
         if entry.is_directory() {
             return Err(self.refuse(IndexError::IsADirectory, source));
+        }
+        // A whole blob has the same set of chunks in any order.
+        if matches!(entry.kind, EntryKind::SplicedFile { .. }) {
+            check_reader_level(&entry, reader_level)?;
         }
         self.add_blob_references(&entry)?;
         let version = VersionId(self.header.allocate_id());

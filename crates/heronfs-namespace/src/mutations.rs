@@ -41,8 +41,8 @@ impl WritableState<'_> {
             Mutation::Commit { destination, content, attributes } => {
                 self.commit_file(owner, destination, content, attributes).map(Outcome::Entry)
             }
-            Mutation::Splice { destination, base, content, slices, attributes } => {
-                let entry = self.splice_file(owner, *base, content, slices)?;
+            Mutation::Splice { destination, base, content, slices, attributes, reader_level } => {
+                let entry = self.splice_file(owner, *base, content, slices, *reader_level)?;
                 self.install_version(destination, entry, attributes).map(Outcome::Entry)
             }
             Mutation::CreateDirectory { destination, attributes } => {
@@ -60,9 +60,10 @@ impl WritableState<'_> {
             Mutation::Rename { source, destination } => {
                 self.rename_entry(source, destination).map(Outcome::Entry)
             }
-            Mutation::Copy { source, source_version, destination, attributes } => self
-                .copy_version(source, *source_version, destination, attributes)
-                .map(Outcome::Entry),
+            Mutation::Copy { source, source_version, destination, attributes, reader_level } => {
+                self.copy_version(source, *source_version, destination, attributes, *reader_level)
+                    .map(Outcome::Entry)
+            }
             Mutation::Remove { path, condition, mode, command_id } => {
                 self.remove_entry(path, *condition, *mode, *command_id)
             }

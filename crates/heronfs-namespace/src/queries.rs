@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use heronfs_proto::index::{
-    EntryKind, IndexError, Layout, MAX_HASH_COUNT, MAX_PAGE_LENGTH, MAX_STRIPE_WIDTH, Opened,
-    Query, Reply, VersionId, VersionStatus,
+    Entry, EntryKind, IndexError, Layout, MAX_HASH_COUNT, MAX_PAGE_LENGTH, MAX_STRIPE_WIDTH,
+    Opened, Query, Reply, VersionId, VersionStatus,
 };
 use heronfs_proto::path::VolumePath;
 use heronfs_proto::{CHUNKS_PER_SEGMENT, Capability, FeatureLevel, Identity};
@@ -24,6 +24,20 @@ pub(crate) fn get_version_status(node: &Node) -> VersionStatus {
         NodeStatus::Current => VersionStatus::Current,
         _ => VersionStatus::Retained,
     }
+}
+
+/// Fails unless a client that supports `reader_level`, by default 2, can find the chunks of `entry`.
+pub(crate) fn check_reader_level(entry: &Entry, reader_level: Option<FeatureLevel>) -> Result<()> {
+    let reader_level = reader_level.unwrap_or(FeatureLevel::LEVEL_2);
+    let required_level = entry.get_required_reader_level();
+    if reader_level < required_level {
+        return Err(IndexError::InvalidRequest(format!(
+            "the file is stored in a format of feature level {required_level}, but this client \
+             supports level {reader_level}; upgrade the client to heronfs 0.3.0 or later"
+        ))
+        .into());
+    }
+    Ok(())
 }
 
 impl<T: Table> State<T> {
@@ -164,14 +178,7 @@ impl<T: Table> State<T> {
             EntryKind::Directory => return Err(self.refuse(IndexError::IsADirectory, path)),
             EntryKind::Symlink { .. } => return Err(self.refuse(IndexError::IsASymlink, path)),
         }
-        let required_level = node.entry.get_required_reader_level();
-        if reader_level < required_level {
-            return Err(IndexError::InvalidRequest(format!(
-                "the file is stored in a format of feature level {required_level}, but this client \
-                 supports level {reader_level}; upgrade the client to heronfs 0.3.0 or later"
-            ))
-            .into());
-        }
+        check_reader_level(&node.entry, Some(reader_level))?;
         let (chunk_size, layout) = (self.get_volume()?.chunk_size, Layout::from_entry(&node.entry));
         let mut chunk_ranges = BTreeMap::<usize, Range<u32>>::new();
         let slices = layout.iter_stored_slices(chunk_size, range.clone());

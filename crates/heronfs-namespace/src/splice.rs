@@ -2,15 +2,16 @@
 
 use std::collections::BTreeSet;
 
-use heronfs_proto::PeerId;
 use heronfs_proto::index::{
     BlobSlice, Content, Entry, EntryKind, Layout, MAX_SLICES_PER_VERSION, VersionId,
 };
 use heronfs_proto::path::VolumePath;
+use heronfs_proto::{FeatureLevel, PeerId};
 
 use crate::ReplayRules;
 use crate::block_references::get_block_range;
 use crate::error::{Result, check_argument, check_limit};
+use crate::queries::check_reader_level;
 use crate::state::WritableState;
 
 impl WritableState<'_> {
@@ -22,10 +23,15 @@ impl WritableState<'_> {
         base: Option<VersionId>,
         content: &Content,
         slices: &[BlobSlice],
+        reader_level: Option<FeatureLevel>,
     ) -> Result<Entry> {
         check_limit("the number of slices", slices.len() as u64, MAX_SLICES_PER_VERSION as u64)?;
         let mut blobs = match base {
-            Some(_) => self.resolve_version(&VolumePath::ROOT, base)?.entry.blobs,
+            Some(_) => {
+                let entry = self.resolve_version(&VolumePath::ROOT, base)?.entry;
+                check_reader_level(&entry, reader_level)?;
+                entry.blobs
+            }
             None => Vec::new(),
         };
         let base_blob_count = blobs.len();

@@ -6,7 +6,7 @@ use std::time::Duration;
 use heronfs_proto::index::{
     Attributes, BlobSlice, Content, Destination, Entry, Layout, Mutation, VersionId,
 };
-use heronfs_proto::{BLOCK_BYTES, ChunkSize, Hash};
+use heronfs_proto::{BLOCK_BYTES, ChunkSize, FeatureLevel, Hash};
 
 use super::Copies;
 use super::copy_check::list_layout_chunks;
@@ -20,6 +20,7 @@ pub struct Splice {
     /// The reused chunks of the base, which the commit confirms as it does the uploaded ones.
     pub copies: Copies,
     base: Option<VersionId>,
+    reader_level: Option<FeatureLevel>,
     slices: Vec<BlobSlice>,
     /// The hash of the file, which is known only if it equals its base.
     blake3: Option<Hash>,
@@ -43,7 +44,8 @@ impl Splice {
         let layout = Layout::from_slices(slices.clone(), &base.blobs);
         let copies = list_layout_chunks(chunk_size, &layout, &base.blobs);
         let blake3 = base.blake3.filter(|_| upload_ranges.is_empty() && length == base.size);
-        Some(Self { upload_ranges, copies, base: Some(base.version), slices, blake3 })
+        let reader_level = base.select_reader_level();
+        Some(Self { upload_ranges, copies, base: Some(base.version), reader_level, slices, blake3 })
     }
 
     /// Plans a file of `length` bytes whose upload has received `uploaded_bytes`, of which the
@@ -70,7 +72,8 @@ impl Splice {
         for slice in slices.iter_mut().filter(|slice| slice.blob_index > 0) {
             (slice.blob_index, slice.offset) = (0, new_offset + slice.offset);
         }
-        Some(Self { upload_ranges, copies: Copies::new(), base: None, slices, blake3: None })
+        let copies = Copies::new();
+        Some(Self { upload_ranges, copies, base: None, reader_level: None, slices, blake3: None })
     }
 
     /// Returns the mutation that commits the edit. `content` is the upload of the other bytes.
@@ -81,8 +84,8 @@ impl Splice {
         attributes: Attributes,
     ) -> Mutation {
         let content = Content { blake3: self.blake3, ..content };
-        let (base, slices) = (self.base, self.slices.clone());
-        Mutation::Splice { destination, base, content, slices, attributes }
+        let (base, reader_level, slices) = (self.base, self.reader_level, self.slices.clone());
+        Mutation::Splice { destination, base, content, slices, attributes, reader_level }
     }
 }
 

@@ -112,6 +112,7 @@ fn copy_of_a_superseded_version_is_charged_and_is_not_implicit() {
         source_version: Some(superseded.version),
         destination: parse_path("file").into(),
         attributes: Attributes::default(),
+        reader_level: None,
     };
     group.apply_mutation(copy).unwrap();
     let copy = group.get_entry("file").unwrap();

@@ -381,6 +381,7 @@ fn run_actions(actions: Vec<Action>, feature_level: FeatureLevel) {
                 source_version: None,
                 destination,
                 attributes,
+                reader_level: None,
             },
             Action::Remove(path, mode, command_id) => {
                 let (path, condition) = (parse_path(&path), Condition::Always);

@@ -96,6 +96,7 @@ fn apply_random_action(group: &mut Group, (kind, index, other_index): (u8, u64, 
             source_version,
             destination,
             attributes,
+            reader_level: None,
         })),
         3 => {
             let hold_id = HoldId { version: source_version.unwrap_or(VersionId(0)), nonce: 0 };
@@ -163,6 +164,7 @@ fn version_that_shares_its_blob_with_a_current_file_frees_nothing() {
         source_version: Some(entry.version),
         destination: parse_path("restored").into(),
         attributes: Attributes::default(),
+        reader_level: None,
     };
     let build_write =
         |path, length| build_commit(path, build_content(group.begin_upload(), length));

@@ -14,6 +14,7 @@ fn build_splice(base: &Entry, content: Content, slices: &[(usize, u64, u64)]) ->
         content,
         slices: slices.iter().map(build_slice).collect(),
         attributes: Attributes::default(),
+        reader_level: base.select_reader_level(),
     }
 }
 
@@ -84,6 +85,7 @@ pub fn keep_blocks(group: &mut Group, base: &Entry, indexes: &[u64]) -> Result<E
         content: Content::default(),
         slices: indexes.iter().map(build_slice).collect(),
         attributes: Attributes::default(),
+        reader_level: base.select_reader_level(),
     })?;
     group.get_entry("edited")
 }

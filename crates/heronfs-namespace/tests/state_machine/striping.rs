@@ -51,6 +51,34 @@ fn client_of_level_2_cannot_open_any_part_of_a_striped_blob() {
 }
 
 #[test]
+fn client_of_level_2_can_reuse_a_striped_blob_only_as_a_whole() {
+    let mut group = Group::create_volume();
+    let whole = put_striped_file(&mut group);
+    let part = keep_blocks(&mut group, &whole, &[1]).unwrap();
+    let build_copy = |source: &Entry, reader_level| Mutation::Copy {
+        source: parse_path("edited"),
+        source_version: Some(source.version),
+        destination: parse_path("copy").into(),
+        attributes: Attributes::default(),
+        reader_level,
+    };
+    let truncation = Mutation::Splice {
+        destination: parse_path("edited").into(),
+        base: Some(whole.version),
+        content: Content::default(),
+        slices: vec![BlobSlice { blob_index: 0, offset: 0, length: 128 * CHUNK_BYTES }],
+        attributes: Attributes::default(),
+        reader_level: None,
+    };
+    for mutation in [truncation, build_copy(&part, None)] {
+        let error = group.apply_mutation(mutation).unwrap_err();
+        assert!(error.to_string().contains("upgrade the client"), "{error}");
+    }
+    group.apply_mutation(build_copy(&whole, None)).unwrap();
+    group.apply_mutation(build_copy(&part, part.select_reader_level())).unwrap();
+}
+
+#[test]
 fn capability_of_an_edit_permits_the_stored_blocks_of_its_slices() {
     let mut group = Group::create_volume();
     group.apply_mutation(Mutation::SetRetention(Duration::ZERO)).unwrap();

@@ -132,6 +132,7 @@ fn deleted_version_is_listed_and_restored() {
             source_version,
             destination,
             attributes: Attributes::default(),
+            reader_level: None,
         })
         .unwrap();
     assert_eq!(group.get_entry("a/file").unwrap().blobs, entries[0].blobs);

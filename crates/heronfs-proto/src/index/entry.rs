@@ -192,6 +192,12 @@ impl Entry {
         if self.blobs.iter().any(is_new) { FeatureLevel::LEVEL_3 } else { FeatureLevel::LEVEL_2 }
     }
 
+    /// Returns the `reader_level` of a mutation that reuses this content. It is `None` if level 2
+    /// suffices, because the cluster may then be at that level.
+    pub fn select_reader_level(&self) -> Option<FeatureLevel> {
+        (self.get_required_reader_level() > FeatureLevel::LEVEL_2).then_some(FeatureLevel::MAX)
+    }
+
     /// Returns whether this is a directory.
     pub fn is_directory(&self) -> bool {
         self.kind == EntryKind::Directory

@@ -140,12 +140,15 @@ pub enum Mutation {
     /// Moves `source` atomically, with the replacement rules of `rename(2)`.
     Rename { source: VolumePath, destination: Destination },
     /// Creates a version that shares the blobs of the file or link `source`, and its attributes
-    /// except those in `attributes`. A retained `source_version` restores that version.
+    /// except those in `attributes`. A retained `source_version` restores that version. For a source
+    /// that consists of slices, `reader_level` is checked as in [`Self::Splice`].
     Copy {
         source: VolumePath,
         source_version: Option<VersionId>,
         destination: Destination,
         attributes: Attributes,
+        #[serde(default, with = "Since::<3>")]
+        reader_level: Option<crate::FeatureLevel>,
     },
     /// Removes `path`. The outcome is [`Outcome::Removed`]. Each [`super::Retirement`] gets
     /// `command_id`, which is the same in all batches of one recursive removal.
@@ -201,12 +204,17 @@ pub enum Mutation {
 
     /// Like `Commit`, for a version that consists of `slices`. They number the blobs of the current
     /// or retained version `base`, if any, and then those of `content`.
+    ///
+    /// It fails if `reader_level`, by default 2, is below [`Entry::get_required_reader_level`] of
+    /// `base`, because that client has confirmed the copies of other chunks than the slices use.
     Splice {
         destination: Destination,
         base: Option<VersionId>,
         content: Content,
         slices: Vec<BlobSlice>,
         attributes: Attributes,
+        #[serde(default, with = "Since::<3>")]
+        reader_level: Option<crate::FeatureLevel>,
     },
 
     /// Root group: records that the volume `name` with `volume_id` granted access to `users` at its

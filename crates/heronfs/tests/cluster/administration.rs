@@ -113,6 +113,7 @@ fn fsck_counts_the_copies_of_a_peer_that_has_returned() {
         destination: WriteOptions::default()
             .build_destination(&root.join(&index.to_string()).unwrap()),
         attributes: Default::default(),
+        reader_level: None,
     };
     for batch in Vec::from_iter((0..25_000).map(build_copy)).chunks(MAX_BATCH_LENGTH) {
         let results = runtime.block_on(client.mutate_batch(&root.volume, batch.to_vec())).unwrap();
