@@ -76,3 +76,8 @@ So 1.25 needs a producer 1.5 times as fast as the link, and room for the backlog
 The six holders take 11 to 16 core-s/GB, against a roofline of 7.3, so 4 cores give 0.3 GB/s with either release. In their profile the copy into tmpfs, its page allocation and its
 locks lead; BLAKE3 and AES are a sixth. Nothing was changed there: `O_DIRECT` would avoid the page cache of a real disk, but [takes more requests](upload-chain.md#rate-limited-disks).
 The client pays for the second hash, and a pipe for its temporary files. The cause of the mount's loss was not traced.
+
+## Partial holders
+
+A holder that stalls is replaced for the rest of its segment. With 30 peers on 4 shared cores, 2 of 30 segments had 7 holders, and each chunk had 6 copies. That had not changed after 50 s:
+replica control counts chunks, so it has no reason to merge two partial holders. A move of the smaller part would do it, and was not built.

@@ -20,8 +20,11 @@ primitive's rate, and 1.78 against 1.46 in a whole `put` (measured, medians of 3
 monotonic, which the reader swarm had assumed.
 
 Release 0.2.0 skips unknown fields, so its clients would have returned the permuted bytes, with valid hashes. `Query::Open` therefore states the
-reader's level, and the index refuses. Slices of edits stay in content offsets, so an edit by an old client is still right. The block counts that
-restrict capabilities are in stored offsets.
+reader's level, and the index refuses. Slices of edits stay in content offsets. The block counts that restrict capabilities are in stored offsets.
+
+That was not enough. An old client also confirms the copies of reused chunks, at their content offsets, and a copy needs no `Open`. Its `cp` of a truncated file was acknowledged
+after a check of 4 of the 6 segments. `Splice` and `Copy` now state the level too; a whole blob has the same chunks in any order, so it may still be copied. The old `fsck` has the
+same flaw, but sends only a listing and lookups, which nothing distinguishes. It also reported 8 of 11 healthy packed files as unreadable, until peers denied it those lookups.
 
 ## Content of unknown length
 
@@ -57,3 +60,10 @@ and would keep the window from the new chains.
 
 Seventeen segments in groups of 16 and 1 would end on one chain: a slowdown of 1.53 at 10 times, against 1.18 for 9 and 8 (computed). So groups have equal
 widths, and a last segment that is less than half full does not count.
+
+## Adversarial runs
+
+277 random cases on 10 peers with 64 KiB chunks returned no wrong byte or hash. Each wrote 4 to 1,089 chunks, +-1 byte, through a file, a pausing pipe, the mount or S3 with part copies,
+and then read ranges, edited, copied and restored. The mount's drafts were overwritten, truncated and synced while they streamed. During 126 cases, one or two peers at a time were paused for up to 6 s, and one was killed.
+
+They found one bug: under `ulimit -f`, the first temporary file ended `put -` with `SIGXFSZ`. The files now stay within that limit.
