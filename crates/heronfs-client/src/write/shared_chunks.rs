@@ -18,8 +18,12 @@ const MAX_CONCURRENT_LOOKUPS: usize = 32;
 /// of a larger file is compared in a sample, of at least 2 chunks of each segment.
 const MAX_COMPARED_CHUNK_COUNT: usize = 256;
 
-/// Returns at most `max_count` evenly spaced bits of `chunks`, including the last.
+/// Returns at most `max_count` evenly spaced bits of `chunks`, including the last. For a pack it returns
+/// all, because a holder confirms only its compared chunks.
 fn sample_chunks(segment_id: SegmentId, chunks: ChunkBitmap, max_count: usize) -> ChunkBitmap {
+    if segment_id.blob_id.is_packed() {
+        return chunks;
+    }
     let bits = Vec::from_iter(segment_id.list_chunks(chunks).map(|chunk_id| chunk_id.bit()));
     bits.iter().rev().step_by(bits.len().div_ceil(max_count).max(1)).sum()
 }
@@ -122,5 +126,20 @@ impl Client {
         let now = BootTime::now();
         let check = CopyCheck::new(now, self.router(), copies.clone(), now + self.timeout());
         self.create_call_driver().run_procedure(check).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use heronfs_proto::{BlobId, VolumeId};
+
+    use super::*;
+
+    #[test]
+    fn sample_omits_no_chunk_of_a_pack() {
+        for (sequence, expected) in [(0, 0b1010), (BlobId::PACK_MARK, 0b1111)] {
+            let blob_id = BlobId { volume_id: VolumeId(1), epoch: 0, sequence };
+            assert_eq!(sample_chunks(SegmentId { blob_id, index: 0 }, 0b1111, 2), expected);
+        }
     }
 }
