@@ -67,3 +67,13 @@ share of the copies (calculated), and of the reads.
   All three now go by the tier for each chunk. Only unit tests cover that.
 - **A mass absence counts long absences,** so its threshold can be a fifth. A third alone would miss a ninth of the neighborhoods on a weekend of 43% (calculated).
   Peers that are reinstalled with new IDs look absent too, so a fifth of the campus at once delays the refill to 18 days.
+
+## What a second test found
+
+**A mover could drop and pull the same chunks every 2.5 s, for an hour.** It lost its guest flag with its last chunk, and so competed for the refill. It won if the receivers' downlinks had become busy,
+or in a scattered segment. Its offer was still open, so it dropped again. That failed 3 of 300 seeds of `heronfs-sim --packs`, and 2 of 200 random scenarios in virtual time:
+8 to 36 peers, targets of 3, 4 and 6, scattered packs with deletions, tiers that change every 20 s, disks of up to 92% and large peers. A mover now keeps the flag, and a pull ends its offer. All 500 further scenarios then settled.
+
+A further weekend of 4,000 peers (seed 7, before that change) had no unavailable file or volume and 0.046 TB of repair, settled in 70 s, and took 3 minutes of CPU time. So it had no repair storm.
+
+A move's pace counts every chunk as whole, so a pack of 64 tiny files takes the 128 s of a full segment (calculated). That was left.

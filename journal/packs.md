@@ -44,3 +44,17 @@ A sequential writer waits for the index's commits, which packs do not change.
   dropped, and two tests of the reclaim after a forced recovery failed.
 - A holder checks only the compared chunks of a pack. A later change that compared only a sample before a commit made every such commit fail, and was reverted.
 - `fsck` batches the calls to holders, but still looks up each segment. Computing the swarms from a crawl would save that for the small files of 0.2.0; it was not built.
+
+## What a second test found
+
+Each has a test now. All but the last were reproduced first.
+
+- `put -r` and `get -r` compared a packed blob of an edited file with the hash of the pack's first blob. They skipped a file that had that neighbor's bytes, and never an identical one.
+- The holder that sweeps a pack keeps its live chunks, so it stays the checker and renews the dead flag. Another holder whose one question had failed never asked again, and kept the dead chunk.
+- A pack that died before its comparison left its marker in the metadata, because no question was asked.
+- `cp` and edits compare a sample of a large file, but a holder confirms only the compared chunks of a pack. A file of over 85 segments with 3 edits in one pack would not be confirmed (from reading).
+
+`heronfs-sim --packs`, seeds 100 to 399, before these changes: 3 failed through the [movers' loop](availability-tiers.md#what-a-second-test-found), and 3 with the known issue of an index of under 9 voters and a permanent fault.
+Afterwards 299 of seeds 393 to 692 passed, and one ended in that known issue.
+`put -r` of 68,000 entries, whose names sort around `/`, skipped every file in its second run and set the directories' times across the end of a round.
+The `fsck` of 0.2.0 reports packed files as unreadable, because it derives another segment. That remains.

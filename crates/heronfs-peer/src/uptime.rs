@@ -311,6 +311,17 @@ mod tests {
     }
 
     #[test]
+    fn peers_of_release_0_2_0_prefer_only_a_history_with_few_nights_off() {
+        let get_percent = |night_count, is_off: fn(u64) -> bool| {
+            describe_peer(&record_nights(night_count, is_off), true).min_hourly_uptime_percent
+        };
+        assert_eq!(get_percent(0, |_| false), 50);
+        assert_eq!(get_percent(28, |_| false), 100);
+        assert_eq!(get_percent(28, |it| it % 7 == 0), 75);
+        assert_eq!(get_percent(28, |_| true), 0);
+    }
+
+    #[test]
     fn clock_steps_keep_the_history_bounded() {
         let mut history = UptimeHistory::new(START_TIME);
         history.record_uptime(START_TIME + 10_000 * DAY_SECONDS, 60);
