@@ -32,7 +32,7 @@ wrong rules, but not races inside a call. All of these were in the earlier code 
 
 Writing the invariant showed one more: a descriptor that was stale after a moved append got a new reader's pages. It now counts as an outdated one does.
 Afterwards 1,000,000 runs passed, and 600,000 in which each run omits some kinds of calls. The test fails for 13 of 15 rules that were disabled in turn. The two others are the fixes of the
-second and the last row, which no test covers.
+second and the last row. `test_mount_cached_writes.py` has a test for each, which fails without it.
 
 Failing every mapping after any refused write was tried first. It broke the test in which a program continues after `RWF_NOAPPEND`.
 
@@ -68,3 +68,15 @@ The client's table replaces the renewal batches, the batches of the mount's two 
 | **A file keeps its lease, and renews it through the table** | Chosen. An answer of up to 1 s ago serves every file of that version, and the poll. |
 
 A directory lease with recall needs one more operation on this table: the removal of a key, which also voids the answers to earlier requests.
+
+## What an independent test found
+
+Five appenders and three processes that call `stat`, `fsync`, `flock`, `chmod`, `rename` and `sync MOUNTPOINT` shared a log on two mounts. 3 of 10 runs stalled for 7 s or more.
+
+| fault | cause | fix |
+|---|---|---|
+| `sync MOUNTPOINT` took 3 s beside a writable mapping, and succeeded without its stores. A crash then lost them. | The kernel locks a directory during its `fsync`. The watchdog's names were in the root, so its lookup waited, and the writeback timed out. | The names are in a hidden directory, whose own name the kernel caches. Each `opendir` of the root looks that up. |
+| `sync MOUNTPOINT` deadlocked with the commit of a release beside an appender. | The same lock, for the watchdog's proof that the append has ended. | The same. |
+| A `rename` waited for the lock that it held. | It ended the append of the inode that the name had by then, not that of the inode which the kernel had locked. | It takes the inodes from its thread's lookups. |
+
+Each has a test that failed without its fix. A descriptor of the hidden directory would also keep it cached, but would make `umount` fail.

@@ -68,6 +68,10 @@ def get_writable_mapping(descriptor: int) -> mmap.mmap:
     return mmap.mmap(descriptor, 0)
 
 
+def create_writable_mapping(descriptor: int) -> None:
+    get_writable_mapping(descriptor)
+
+
 def store_mapped_byte(descriptor: int, value: bytes) -> None:
     get_writable_mapping(descriptor)[:1] = value
 

@@ -8,18 +8,22 @@ import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from pathlib import Path
 
 import pytest
 
 from local_cluster import REPOSITORY, pause_processes, start_cluster, wait_until
 from lock_helpers import LockProcess, run_local_call
 from mount_helpers import (
+    MIB,
     ByteReader,
     append_bytes,
     count_waiting_threads,
     expect_errno,
+    find_watchdog,
     map_without_descriptor,
     repeat_in_thread,
+    wait_for_request,
 )
 from test_mount_open_files import RWF_NOAPPEND
 from test_mount_pinned_pages import start_read
@@ -341,3 +345,93 @@ def test_store_that_a_refused_write_has_replaced_is_not_acknowledged(directory):
         assert outdated.run_call("pwrite", descriptor, b"d", 0) == "ESTALE"
         assert holder.run_call("fsync", lock) == "ESTALE"
     assert directory.read_remote("file") == b"b"
+
+
+def fail_descriptor(process: LockProcess, descriptor: int, remote_path: Path) -> None:
+    """Fail the commit of a write to the last of `MIB` bytes, whose page is not cached."""
+    assert process.run_call("pwrite", descriptor, b"x", MIB - 1) == 1
+    append_bytes(remote_path, b"b")
+    assert process.run_call("fsync", descriptor) == "ESTALE"
+
+
+def test_reader_of_a_refused_writeback_does_not_continue_without_it(directory, second_directory):
+    directory.write_remote("file", b"a" * MIB)
+    with LockProcess() as failed, ByteReader(directory / "file", "pread") as reader:
+        assert reader.read_byte() == "a"
+        descriptor = failed.open_file(directory / "file")
+        fail_descriptor(failed, descriptor, second_directory / "file")
+        assert failed.run_call("create_writable_mapping", descriptor) is None
+        # The reader loads the page, which the failed descriptor could not.
+        assert reader.read_byte() == "a"
+        assert failed.run_call("store_mapped_byte", descriptor, b"c") is None
+        assert failed.run_call("fsync", descriptor) == "ESTALE"
+        assert reader.read_byte() == "ESTALE"
+    assert (directory / "file").read_bytes() == b"a" * MIB + b"b"
+
+
+def test_failed_mapping_does_not_fail_the_stores_of_a_new_one(directory, second_directory):
+    directory.write_remote("file", b"a" * MIB)
+    with LockProcess() as failed, LockProcess() as writer:
+        failed_descriptor = failed.open_file(directory / "file")
+        fail_descriptor(failed, failed_descriptor, second_directory / "file")
+        descriptor = writer.open_file(directory / "file")
+        assert writer.run_call("store_mapped_byte", descriptor, b"c") is None
+        # The kernel writes the pages of an inode back through its latest mapping.
+        assert failed.run_call("create_writable_mapping", failed_descriptor) is None
+        assert writer.run_call("store_mapped_byte", descriptor, b"d") is None
+        assert writer.run_call("fsync", descriptor) is None
+    assert directory.read_remote("file") == b"d" + b"a" * (MIB - 1) + b"b"
+
+
+def test_sync_of_the_mount_point_does_not_block_the_commit_that_it_awaits(
+    cluster, directory, prefix, tmp_path
+):
+    """The kernel locks the root during its `fsync`, and the release needs the watchdog."""
+    directory.write_remote("log", b"a")
+    root_path = tmp_path / "mount"
+    path = root_path / "data" / prefix / "log"
+    with cluster.start_mount(root_path) as daemon, LockProcess() as syncer, LockProcess() as writer:
+        root = syncer.open_file(root_path, os.O_RDONLY)
+        log = writer.open_file(path, os.O_WRONLY | os.O_APPEND)
+        with ExitStack() as stack:
+            with open(path, "r+b") as file:
+                mapping = stack.enter_context(map_without_descriptor(file.fileno(), 1))
+            mapping[0] = b"b"
+            assert writer.run_call("write", log, b"c") == 1
+            with pause_processes([find_watchdog(daemon)]):
+                stack.close()
+                syncer.start_call("fsync", root)
+                wait_for_request(syncer)
+        if not syncer.has_result(10):
+            daemon.kill()
+        assert syncer.receive_result() is None
+        assert directory.read_remote("log") == b"bc"
+
+
+def test_rename_does_not_wait_for_its_own_lock_after_the_name_gets_another_inode(
+    cluster, directory, prefix, tmp_path
+):
+    directory.write_remote("log", b"old")
+    directory.write_remote("source", b"a")
+    with (
+        cluster.start_mount(tmp_path) as daemon,
+        open(tmp_path / "data" / prefix / "source", "rb") as source,
+        mmap.mmap(source.fileno(), 0, prot=mmap.PROT_READ) as mapping,
+        open(directory / "log", "ab", buffering=0) as log,
+        LockProcess() as renamer,
+        ThreadPoolExecutor(2) as pool,
+    ):
+        with pause_processes([daemon.pid]):
+            write = pool.submit(os.writev, log.fileno(), [*[b"a"] * 256, mapping])
+            wait_until(lambda: count_waiting_threads(os.getpid(), "folio_wait"), "the page fault")
+            renamer.start_call("rename", str(directory / "log"), str(directory / "rotated"))
+            wait_until(
+                lambda: count_waiting_threads(renamer.pid, "vfs_rename|lock_two"), "the lock"
+            )
+            directory.write_remote("log", b"new")
+            pool.submit(os.path.exists, directory / "log")
+            time.sleep(0.5)
+        assert write.result() == 257
+        assert renamer.has_result(10)
+        assert renamer.receive_result() is None
+    assert directory.read_remote("rotated") == b"new" + b"a" * 257

@@ -16,6 +16,7 @@ from pathlib import Path
 import pytest
 
 from local_cluster import Cluster, pause_processes, start_cluster, wait_until
+from lock_helpers import LockProcess
 from mount_helpers import (
     MIB,
     MountedDirectory,
@@ -425,6 +426,18 @@ def test_sync_of_the_mount_point_keeps_an_open_file_without_publishing_it(host):
     [failed] = host.list_unsaved()
     assert Path(failed["local_path"]).read_bytes() == b"new"
     assert not host.directory.has_remote("file")
+
+
+def test_sync_of_the_mount_point_keeps_the_stores_of_a_mapping(host):
+    host.directory.write_remote("file", b"a")
+    with host.mount() as daemon, LockProcess() as writer:
+        descriptor = writer.open_file(host.directory / "file")
+        assert writer.run_call("store_mapped_byte", descriptor, b"b") is None
+        root = os.open(host.root / "mount", os.O_RDONLY)
+        os.fsync(root)
+        kill_daemon(daemon, root)
+    [failed] = host.list_unsaved()
+    assert Path(failed["local_path"]).read_bytes() == b"b"
 
 
 def test_mount_continues_after_its_cache_directory_is_emptied(host):

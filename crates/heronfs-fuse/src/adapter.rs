@@ -179,7 +179,7 @@ impl Filesystem for Dispatcher {
 
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let (name, mode) = (convert_name(request, parent, name), RemoveMode::File);
-        self.file_system.finish_append_call_at(&name);
+        self.file_system.finish_append_calls_at(None, &name);
         self.dispatch_change(request, reply, [name.build_target()], async move |fs| {
             fs.require_removal_access(&name).await?;
             fs.wait_for_earlier_data(name.parent, name.thread_id).await?;
@@ -209,8 +209,7 @@ impl Filesystem for Dispatcher {
     ) {
         let source = convert_name(request, parent, name);
         let destination = convert_name(request, new_parent, new_name);
-        self.file_system.finish_append_call_at(&source);
-        self.file_system.finish_append_call_at(&destination);
+        self.file_system.finish_append_calls_at(Some(&source), &destination);
         let targets = [source.build_target(), destination.build_target()];
         self.dispatch_change(request, reply, targets, async move |fs| {
             fs.require_rename_access(&source, &destination).await?;
@@ -450,6 +449,9 @@ impl Filesystem for Dispatcher {
         let caller = Credentials::from(request);
         self.dispatch_query(request, reply, async move |fs| {
             fs.require_access(caller, inode.0, AccessFlags::R_OK).await?;
+            if inode.0 == ROOT_INODE {
+                fs.cache_writeback_directory().await;
+            }
             Ok(fs.open_directory(inode.0, caller.thread_id))
         });
     }

@@ -114,6 +114,12 @@ impl ThreadLookups {
         self.0.insert(thread_id, (now, lookup));
     }
 
+    /// Returns the last lookup of `thread_id`, if it is of `location`. Callers without an ID share theirs.
+    pub(crate) fn find_lookup(&self, thread_id: u32, location: &Location) -> Option<&ThreadLookup> {
+        let (_, lookup) = self.0.get(&thread_id)?;
+        Some(lookup).filter(|lookup| thread_id != 0 && lookup.location == *location)
+    }
+
     pub(crate) fn take_lookup(&mut self, thread_id: u32) -> Option<ThreadLookup> {
         let (answered_at, lookup) = self.0.remove(&thread_id)?;
         Some(match BootTime::now() - answered_at < LIFETIME {

@@ -14,7 +14,7 @@ use futures::future::{Either, select};
 use super::{FileSystem, RequestedName};
 use crate::inode::{Inode, LockedInode};
 use crate::inode_state::AppendCaller;
-use crate::inode_table::Location;
+use crate::inode_table::{ALIAS_MARKER, Location};
 
 /// A call can wait for several requests that each take the client's timeout. After this many
 /// timeouts it counts as deadlocked, and the commit fails.
@@ -86,11 +86,28 @@ impl FileSystem {
         }
     }
 
-    /// Follows the arrival of an `unlink` or a `rename`, for which the kernel has locked the file `name`.
-    pub(crate) fn finish_append_call_at(&self, name: &RequestedName) {
-        let location = Location { parent: name.parent, name: name.name.to_string_lossy().into() };
-        let inode = self.lock_inodes().find_by_name(&location);
-        inode.inspect(|inode| inode.lock_state().finish_append_call_if(|_| true));
+    /// Follows the arrival of the `unlink` of `name`, or of the `rename` of `source` to it. The kernel has
+    /// locked the inodes that the caller's own lookups returned. The names can have others by now.
+    pub(crate) fn finish_append_calls_at(
+        &self,
+        source: Option<&RequestedName>,
+        name: &RequestedName,
+    ) {
+        let locate_name = |name: &RequestedName| Location {
+            parent: name.parent,
+            name: name.name.to_string_lossy().into(),
+        };
+        let location = locate_name(name);
+        let source = source.map(locate_name).filter(|source| *source != location);
+        let numbers = (self.thread_lookups.lock().find_lookup(name.thread_id, &location))
+            .map(|it| [it.inode_number, it.preceding_number.filter(|_| source.is_some())]);
+        let numbers = numbers.unwrap_or_else(|| {
+            [Some(location), source].map(|it| Some(self.lock_inodes().find_by_name(&it?)?.number))
+        });
+        // An alias has a lock of its own.
+        for number in numbers.into_iter().flatten().filter(|number| number & ALIAS_MARKER == 0) {
+            self.finish_append_call(number);
+        }
     }
 
     /// Returns whether the spool exceeds its limit, or its disk is nearly full.

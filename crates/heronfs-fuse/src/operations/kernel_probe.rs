@@ -15,7 +15,7 @@ use crate::replies::InodeAttributes;
 use crate::watchdog::Task;
 
 /// The inode table never assigns this number.
-const PROBE_INODE: u64 = ROOT_INODE + 1;
+pub(super) const PROBE_INODE: u64 = ROOT_INODE + 1;
 /// No volume's name starts with a dot.
 static PROBE_NAME: LazyLock<String> = LazyLock::new(|| format!(".probe-{}", rand::random::<u64>()));
 

@@ -2,18 +2,22 @@
 //!
 //! An invalidation would do that, but it also detaches the pages that an `O_DIRECT` read of another file system
 //! has pinned as its destination, whose bytes are then lost. The watchdog therefore calls `sync_file_range`. It opens the
-//! inode by a random name in the mount point, which needs neither the index nor a lock of the file.
+//! inode by a random name in a hidden directory, which needs neither the index nor a lock of the file.
 //! In the same way it takes the kernel's lock of the inode, for a truncation or between two appends.
+//!
+//! The names are not in the root, because an `fsync` of that holds its lock, and can wait for the watchdog.
+//! The kernel needs no lock to find the hidden directory while it caches its name.
 
 use std::collections::HashMap;
 use std::ffi::OsString;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use fuser::{Errno, FopenFlags};
+use fuser::{Errno, FileAttr, FopenFlags, INodeNo};
 use futures::future::join_all;
 use tokio::sync::oneshot;
 
+use super::kernel_probe::PROBE_INODE;
 use super::{Descriptor, FileSystem, RequestedName};
 use crate::errno::Result;
 use crate::inode::Inode;
@@ -22,8 +26,14 @@ use crate::inode_table::ROOT_INODE;
 use crate::replies::{InodeAttributes, OpenedFile};
 use crate::watchdog::Task;
 
-/// No volume's name starts with this.
-const NAME_PREFIX: &str = ".writeback-";
+/// The inode table never assigns this number.
+const DIRECTORY_INODE: u64 = PROBE_INODE + 1;
+/// No volume's name starts with a dot.
+static DIRECTORY_NAME: LazyLock<String> =
+    LazyLock::new(|| format!(".writeback-{}", rand::random::<u64>()));
+const DIRECTORY_NAME_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
+/// An `opendir` of the root waits at most this long for the watchdog.
+const DIRECTORY_LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 struct Writeback {
@@ -132,8 +142,8 @@ impl FileSystem {
         let (id, (_release, release)) = (rand::random::<u64>() | 1 << 63, oneshot::channel());
         let writeback = Writeback { inode: inode.clone(), thread_id: None, _release, lock_sender };
         self.writebacks.lock().0.insert(id, writeback);
-        let name = format!("{NAME_PREFIX}{id}");
-        let path = self.mount_point.join(&name).into_os_string();
+        let name = id.to_string();
+        let path = self.mount_point.join(&*DIRECTORY_NAME).join(&name).into_os_string();
         let is_success = self.watchdog.run_task(build_task(path)).await;
         if is_success {
             // Before Linux 6.16, `sync_file_range` returns once the requests are queued.
@@ -141,12 +151,19 @@ impl FileSystem {
         }
         self.writebacks.lock().0.remove(&id);
         // The name would keep the inode, and the spool of an unlinked file.
-        let task = Task::DropName { parent: ROOT_INODE, name };
+        let task = Task::DropName { parent: DIRECTORY_INODE, name };
         self.watchdog.start_task(task);
         is_success
     }
 
-    /// Answers the lookup of `requested` if it is the name of a writeback, or that of the probe.
+    /// Precedes the reply to an `opendir` of the root, which an `fsync` can follow.
+    pub(crate) async fn cache_writeback_directory(&self) {
+        let path = self.mount_point.join(&*DIRECTORY_NAME).into_os_string();
+        let lookup = self.watchdog.run_task(Task::LookUpDirectory { path });
+        let _ = tokio::time::timeout(DIRECTORY_LOOKUP_TIMEOUT, lookup).await;
+    }
+
+    /// Answers the lookup of `requested` if it is the name of a writeback, of their directory or of the probe.
     pub(crate) async fn look_up_writeback(
         &self,
         requested: &RequestedName,
@@ -154,8 +171,14 @@ impl FileSystem {
         if let Some(attributes) = self.look_up_probe(requested) {
             return Some(attributes);
         }
-        let name = requested.name.to_str().filter(|_| requested.parent == ROOT_INODE)?;
-        let id = name.strip_prefix(NAME_PREFIX)?.parse().ok()?;
+        let name = requested.name.to_str()?;
+        if requested.parent == ROOT_INODE && name == *DIRECTORY_NAME {
+            let ino = INodeNo(DIRECTORY_INODE);
+            let attributes = FileAttr { ino, ..self.build_root_attributes() };
+            let (timeout, name_timeout) = (DIRECTORY_NAME_TIMEOUT, DIRECTORY_NAME_TIMEOUT);
+            return Some(InodeAttributes { attributes, timeout, name_timeout });
+        }
+        let id = name.parse().ok().filter(|_| requested.parent == DIRECTORY_INODE)?;
         let inode = {
             let mut writebacks = self.writebacks.lock();
             let writeback = writebacks.0.get_mut(&id)?;
