@@ -80,3 +80,14 @@ Five appenders and three processes that call `stat`, `fsync`, `flock`, `chmod`, 
 | A `rename` waited for the lock that it held. | It ended the append of the inode that the name had by then, not that of the inode which the kernel had locked. | It takes the inodes from its thread's lookups. |
 
 Each has a test that failed without its fix. A descriptor of the hidden directory would also keep it cached, but would make `umount` fail.
+Afterwards 6 runs of 10 s had no stall of 7 s, and no lost, repeated or split append. These found nothing, each run once on a saturated machine:
+
+- `differential` with 120 sequences, and `concurrent_mounts.py` 3 times for 40 s, before those fixes.
+- SQLite with a rollback journal, from 6 processes on two mounts beside `stat` loops, and in WAL mode with hosts that take turns beside idle connections. Also git, `tar` and h5py in turns.
+- Readers of a replaced file through `pread`, `sendfile`, `splice` and a mapping after 10 s, also with the daemon or all peers paused.
+- 5 kills of a daemon among appenders, each followed by a mount of the same cache directory.
+
+WAL mode on two hosts at once, which is unsupported, gave the second host `SQLITE_IOERR_SHORT_READ` as well as `SQLITE_BUSY`. The database stayed intact.
+
+A former lock holder can still map a holder's pages. Dropping them at the release, and serving none without a lock, would leave that for the time of the lock, and fail every
+other reader of the inode outside it. Not built.
