@@ -77,3 +77,30 @@ Single runs on a shared machine, unless a row says otherwise.
 
 Twelve role checks were disabled one at a time, and 11 made a test of `storage_peers` fail. The twelfth, the refusal of a storage peer's consensus
 connection, is redundant, because its messages are dropped as well.
+
+## Review
+
+A second reader checked every request, message and frame against the roles, and followed the manual in wrong orders on 14 to 52 local peers.
+
+| defect | fix |
+|---|---|
+| With all index peers off and the storage peers restarted, `bootstrap` without its genesis record founded a second root index on new index peers. They take no feature level from a storage peer. | `bootstrap` also asks the ring's swarm of the root key. |
+| The founders of an interrupted `volume create` deleted their reservations after a demotion, so the volume could not be completed. | `credential token` completes such creations, as `retire` does. A founder cannot, because only an administrator may. |
+| `retire` of one of the last 3 index peers waited without an end, because it counted storage peers. | It fails and names the cause. |
+| One peer's `Denied` ended a lookup, and with it an index request, as "permission denied". | It counts as that peer's failure. |
+| A crash while `index.*` was deleted could leave the state file without its log, which the peer then kept. This is from reading. | The state file is deleted first. |
+
+These lost nothing: the enrollment of 49 of 52 peers at once; the removal of `peer.pem` with one index peer left, and its reinstallation; a storage peer as the only seed of
+clients and peers; a user's striped and packed uploads. With all index peers off, repair continued and nothing was reclaimed. `peer_core` ran 181,000 fuzz inputs without a failure.
+
+**Roles do not slow the weekend's repair.** `--index-peers 9` skips the draws of 6 habits, so the same seed is another campus. With `--index-peers 3` the habits are equal.
+Simulated, with 1,000 peers, 6,000 files and 10 buildings, the seconds until the counts settled were:
+
+| index peers | seed 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| All | 45 | 0 | 0 | 27 | 11 | 74 |
+| 3, the same habits | 46 | 0 | 0 | 27 | 14 | 81 |
+| 9, other habits | 206 | 0 | 1,160 | 56 | 65 | 35 |
+
+No pull was refused in the run of 206 s, which repaired 0.3 GB a second, about the rate of two links. The run of 1,160 s had 3,800 chunks with one copy, and expected 1.6 unavailable files.
+Those two repaired 0.08 and 0.19 TB, above the scaled target of 0.05 TB. One seed therefore says little about a weekend.
