@@ -57,4 +57,4 @@ Each has a test now. All but the last were reproduced first.
 `heronfs-sim --packs`, seeds 100 to 399, before these changes: 3 failed through the [movers' loop](availability-tiers.md#what-a-second-test-found), and 3 with the known issue of an index of under 9 voters and a permanent fault.
 Afterwards 299 of seeds 393 to 692 passed, and one ended in that known issue.
 `put -r` of 68,000 entries, whose names sort around `/`, skipped every file in its second run and set the directories' times across the end of a round.
-The `fsck` of 0.2.0 reports packed files as unreadable, because it derives another segment. That remains.
+The `fsck` of 0.2.0 reported packed files as unreadable, because it derives another segment. Peers now deny that lookup.
