@@ -68,6 +68,15 @@ every run to the disk while the link's rate was unknown. A late disk cost a time
 | Plan by the arrival time, and take a run back only at 1.5 times that time | Simulated: a disk that became 64 times slower made a read take 1.95 times the link's time, because it kept too large a share. |
 | **One rule for the plan and again before each read** | Chosen. A run that fails it, or whose read overruns, becomes a short stream of its own. |
 
+The first run of each stream still went to the disk, to renew the estimate. That delayed the whole stream by up to 750 ms, nearly the time of a fast link for 1 GiB.
+It may explain rereads of 2.2 and 3.3 times the link's time, which were not reproduced. Simulated, with a disk of 600 to 720 ms for a chunk:
+
+| first run of a long stream | time of the first block |
+|---|---|
+| Always from the disk | 620 ms |
+| From the disk, and fetched after 100 ms | 1.7 to 1.8 s, because that fetch queued behind the stream's own read-ahead. The same can happen to any run that is taken back. |
+| **Fetched in its turn, while the disk reads it only for the estimate** | 120 ms if the disk's speed is unknown, otherwise 60 ms |
+
 With disks of 15 MiB/s and a link of 1 Gbit/s, three rereads of 512 MiB by `cat` had slowdowns of 0.97 to 1.05, and the first read 1.08 (testbed, loaded).
 
 ## The mount
@@ -117,7 +126,7 @@ An S3 GET was not changed. Its profile is that of `cat` and one more TCP connect
 
 One run each, with a debug build on a loaded machine. No read returned a wrong byte. Tried: `get` of striped, unstriped, multipart and edited files; a full tmpfs; a paused client;
 a paused or killed peer or holder; a replacement; `cat` through `tee`, and spliced to a socket that pauses; 25 killed readers, after which the peer freed all shared memory;
-8 threads that seek in one mounted file; and release 0.2.0 as the client and as the peer.
+8 threads that seek in one mounted file; release 0.2.0 as the client and as the peer; and a cgroup of 256 MiB. In one of 160 MiB, a direct `cat` into a pipe that pauses is killed, as in 0.2.0.
 
 | defect | before | fix | after |
 |---|---|---|---|
@@ -127,4 +136,4 @@ a paused or killed peer or holder; a replacement; `cat` through `tee`, and splic
 | Through the peer, holes were judged by a link of 10 Gbit/s. | At 200 Mbit/s, 10 ascending reads of evicted pages took 4.4 s and 102 MiB. | The process measures the rate of its runs. | 0.01 s, below 1 MiB |
 | A run buffered the whole gap before a hole. | Up to 75 MB for each run, by its constants. | It frees those bytes as they arrive. | At most 5 MiB in the test |
 
-The first file that a process leaves open after 1 MiB still costs its whole permitted read-ahead on a fast link: 158 MiB over loopback, against 5 of release 0.2.0.
+The first file that a process leaves open after 1 MiB cost its whole permitted read-ahead: 158 MiB over loopback, against 5 of release 0.2.0. Since abe0f969 an idle consumer ends deep fetching; the window of 64 MiB remains.

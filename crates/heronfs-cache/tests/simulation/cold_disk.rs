@@ -3,12 +3,12 @@
 use std::fs::File;
 use std::time::Duration;
 
-use heronfs_exchange::{MAX_READ_AHEAD_BLOCKS, Origin};
+use heronfs_exchange::{MAX_READ_AHEAD_BLOCKS, Origin, StreamEvent};
 use heronfs_proto::BootTime;
 use rustix::fs::{Advice, fadvise};
 
 use crate::Scenario;
-use crate::cluster::Read;
+use crate::cluster::{Read, ReadResult, open_stream};
 use crate::volume::{Blob, CHUNK_BYTES};
 
 const CHUNK_COUNT: u32 = 32;
@@ -132,6 +132,38 @@ fn runs_of_a_disk_that_has_become_slow_are_fetched() {
 }
 
 #[test]
+fn slow_first_read_of_the_disk_does_not_delay_the_start_of_a_stream() {
+    let (mut scenario, blob) = crate::start_with_long_file(Duration::ZERO);
+    assert!(!scenario.is_read_from_cache(&blob));
+    // The disk's speed is unknown at first, and then known to be low.
+    for read_index in 0..2 {
+        let released_at = BootTime::now() + Duration::from_secs(8);
+        scenario
+            .cluster
+            .run_until("the peer releases its memory", |_| BootTime::now() >= released_at);
+        scenario.evict_cache_files();
+        {
+            let mut volume = scenario.cluster.volume.0.lock();
+            (volume.cache_read_time, volume.block_time) = (LINK_TIME * 18, LINK_TIME / 2);
+            volume.link_capacity = (CHUNK_BYTES as f64 / LINK_TIME.as_secs_f64()) as u64;
+        }
+        let (read, volume) =
+            (scenario.describe_whole_read(blob.clone()), scenario.cluster.volume.clone());
+        let handle = scenario.cluster.readers.runtime.spawn(async move {
+            let mut stream = open_stream(&read, heronfs_cache::Host::create_locator(&volume));
+            let started_at = BootTime::now();
+            stream.advance(0, MAX_READ_AHEAD_BLOCKS);
+            while !matches!(stream.receive_event().await, Some(StreamEvent::Blocks(_))) {}
+            let delay = BootTime::now() - started_at;
+            assert!(delay <= LINK_TIME * 5, "the first block of read {read_index} took {delay:?}");
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            ReadResult { origins: Vec::new(), is_complete: true }
+        });
+        scenario.cluster.finish_read(handle);
+    }
+}
+
+#[test]
 fn chunk_that_a_slow_disk_has_in_part_is_fetched_whole() {
     let (mut scenario, blob) =
         (Scenario::new(0), Blob::new(1000, CHUNK_COUNT as usize * CHUNK_BYTES));
@@ -152,6 +184,11 @@ fn chunk_that_a_slow_disk_has_in_part_is_fetched_whole() {
         volume.link_capacity = (CHUNK_BYTES as f64 / LINK_TIME.as_secs_f64()) as u64;
     }
 
+    // A long stream gives no run to a slow disk until that has been measured.
+    let first_block = blob.count_blocks() - 4;
+    let read = Read { first_block, ..scenario.describe_whole_read(blob.clone()) };
+    let handle = scenario.cluster.start_read(read);
+    assert!(scenario.cluster.finish_read(handle).is_complete);
     let handle = scenario.cluster.start_read(scenario.describe_whole_read(blob));
     let result = scenario.cluster.finish_read(handle);
     assert!(result.is_complete && result.origins.contains(&Origin::Cache));

@@ -1,9 +1,9 @@
 //! Serves one stream of a local client, from cache files and from the network.
 //!
-//! Five loops run concurrently. `receive_requests` passes extents to `plan_runs`, which divides
+//! Six loops run concurrently. `receive_requests` passes extents to `plan_runs`, which divides
 //! them into stored and missing runs as the read-ahead reaches them. `prepare_runs` reads stored runs
 //! from the disk, `receive_blocks` admits the blocks of the missing runs, and `send_runs` sends all
-//! runs in order.
+//! runs in order. `measure_disk` reads one run that the stream does not depend on.
 
 mod planning;
 mod sending;
@@ -58,6 +58,8 @@ struct State {
     prepared_runs: VecDeque<PreparedRun>,
     /// The total of `pending_runs`.
     disk_cost: f64,
+    /// The run that `measure_disk` reads, until that has ended.
+    measured_run: Option<PendingRun>,
     /// The plan has waited for the first measurement of the disk.
     has_awaited_disk: bool,
     /// The blocks of the missing runs that have not arrived, and those that are not yet sent.
@@ -122,6 +124,7 @@ pub(super) async fn serve_stream(
         result = stream.receive_requests(reader) => result,
         never = stream.plan_runs() => match never {},
         never = stream.prepare_runs() => match never {},
+        never = stream.measure_disk() => match never {},
         Err(error) = stream.receive_blocks() => Err(error),
         Err(error) = sender.send_runs() => Err(error),
     };

@@ -146,17 +146,48 @@ impl Stream<'_> {
         let disk_cost = self.compute_disk_cost(&extent);
         let is_first_read = !std::mem::replace(has_used_disk, true);
         let run = PendingRun { extent, position, resident: None, disk_cost, is_first_read };
-        if is_first_read || self.is_warming {
+        if self.is_warming || (is_first_read && !self.is_long) {
             return Some(run);
+        }
+        if is_first_read {
+            return self.plan_first_read(run).await;
         }
         if self.cache.get_chunk_read_time().is_none()
             && !self.update_state(|state| std::mem::replace(&mut state.has_awaited_disk, true))
         {
             let _ = timeout(PLANNED_DELAY, self.wait_until(|it| it.disk_cost == 0.0)).await;
         }
-        let queued_cost = self.state.borrow().disk_cost + disk_cost;
+        let queued_cost = {
+            let state = self.state.borrow();
+            state.disk_cost + state.measured_run.as_ref().map_or(0.0, |it| it.disk_cost) + disk_cost
+        };
         let read_time = self.cache.get_chunk_read_time()?.mul_f64(queued_cost);
         (read_time <= self.estimate_arrival(&run) + PLANNED_DELAY).then_some(run)
+    }
+
+    /// A long stream does not wait for a slow disk, because its link would be idle meanwhile.
+    async fn plan_first_read(&self, run: PendingRun) -> Option<PendingRun> {
+        let max_time = self.estimate_arrival(&run) + PLANNED_DELAY;
+        let read_time = self.cache.get_chunk_read_time().map(|time| time.mul_f64(run.disk_cost));
+        if read_time.is_some_and(|read_time| read_time <= max_time) {
+            return Some(run);
+        }
+        self.update_state(|state| {
+            (state.measured_run, state.has_awaited_disk) = (Some(run.clone()), true);
+        });
+        let max_time = read_time.map_or(max_time.min(MAX_DELAY), |_| Duration::ZERO);
+        timeout(max_time, self.wait_until(|state| state.measured_run.is_none())).await.ok()?;
+        let resident = Some((self.open_resident_run(&run.extent)?, BootTime::now()));
+        Some(PendingRun { resident, disk_cost: 0.0, ..run })
+    }
+
+    /// Renews the estimate of the disk's speed.
+    pub(super) async fn measure_disk(&self) -> Infallible {
+        self.wait_until(|state| state.measured_run.is_some()).await;
+        let run = self.state.borrow().measured_run.clone();
+        self.load_run_in_time(&run.expect("only this removes the run")).await;
+        self.update_state(|state| state.measured_run = None);
+        std::future::pending().await
     }
 
     fn may_read_disk(&self) -> bool {
@@ -170,8 +201,8 @@ impl Stream<'_> {
             (self.cache.estimate_link_rate(), self.cache.get_chunk_size().bytes() as f64);
         let chunk_time = self.cache.get_chunk_read_time();
         let disk_rate = chunk_time.map_or(0.0, |time| chunk_bytes / time.as_secs_f64());
-        let block_count =
-            run.position - self.state.borrow().sent_count + run.extent.blocks.len() as u64;
+        let block_count = run.position.saturating_sub(self.state.borrow().sent_count)
+            + run.extent.blocks.len() as u64;
         let rate = (link_rate + disk_rate).min(link_rate * MIN_DISK_SPEEDUP);
         Duration::from_secs_f64((block_count * BLOCK_BYTES as u64) as f64 / rate)
     }
