@@ -136,4 +136,4 @@ a paused or killed peer or holder; a replacement; `cat` through `tee`, and splic
 | Through the peer, holes were judged by a link of 10 Gbit/s. | At 200 Mbit/s, 10 ascending reads of evicted pages took 4.4 s and 102 MiB. | The process measures the rate of its runs. | 0.01 s, below 1 MiB |
 | A run buffered the whole gap before a hole. | Up to 75 MB for each run, by its constants. | It frees those bytes as they arrive. | At most 5 MiB in the test |
 
-The first file that a process leaves open after 1 MiB cost its whole permitted read-ahead: 158 MiB over loopback, against 5 of release 0.2.0. Since abe0f969 an idle consumer ends deep fetching; the window of 64 MiB remains.
+The first file that a process leaves open after 1 MiB cost its whole permitted read-ahead: 158 MiB over loopback, against 5 of release 0.2.0. It was still 157 MiB after abe0f969, which stops deep fetching for an idle consumer.

@@ -84,4 +84,4 @@ def test_full_destination_fails_and_keeps_the_old_file(cluster, tmp_path):
         assert result.returncode == 1 and b"No space left on device" in result.stderr
         assert [path.read_bytes() for path in tmp_path.iterdir()] == [b"old"]
     finally:
-        subprocess.run(["umount", tmp_path], check=True)
+        subprocess.run(["umount", "--lazy", tmp_path], check=True)
