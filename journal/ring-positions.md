@@ -25,19 +25,19 @@ failure, and the delay of moves after a join. The threshold of a mass loss grows
 ## How many positions
 
 Against the median capacity, a server of 50 would take 50 positions, and a ring whose peers are mostly tiny would give every other peer the maximum. Against the mean, the
-extra positions of the ring number at most its peers. A view favors large peers, so each position in it is weighted by the inverse of its owner's positions. The first 40
+extra positions of the ring number at most twice its peers. A view favors large peers, so each position in it is weighted by the inverse of its owner's positions. The first 40
 neighbors may include no server at all, so one step multiplies the positions by at most 4.
 
 A model without messages calls the product's choice, swarms and rank, and stores full segments on workstations of 64 GiB until one is refused
 (`cargo test -p heronfs-replica --test replica -- --ignored --nocapture used_capacity`). The table has the used capacity: the median, and the worst seed.
 
-| peers; servers × factor | seeds | one position | chosen | twice the positions | weight divided by the positions |
+| peers; servers × factor | seeds | one position | 1 × capacity/mean | **2 ×, chosen** | 1 ×, and the weight divided by the positions |
 |---|---|---|---|---|---|
 | 200; none | 10 | 81%, 70% | the same | the same | the same |
 | 200; 10 × 20 | 10 | 47%, 42% | 89%, 89% | 89%, 89% | 89%, 87% |
-| 200; 10 × 50 | 20 | 26%, 21% | **90%, 82%** | 90%, 90% | 90%, 75% |
+| 200; 10 × 50 | 20 | 26%, 21% | 90%, 82% | **90%, 89%** of 200 seeds | 90%, 75% |
 | 200; 10 × 100 | 10 | 15%, 14% | 90%, 88% | 90%, 90% | 89%, 88% |
-| 200; 40 × 10 | 10 | 54%, 37% | 89%, 80% | 90%, 90% | 89%, 81% |
+| 200; 40 × 10 | 10 | 54%, 37% | 89%, 80% | 90%, 80% | 89%, 81% |
 | 200; 2 × 50 | 10 | 56%, 50% | 80%, 68% | 79%, 68% | 75%, 64% |
 | 40; 4 × 50 | 10 | 21%, 19% | 90%, 87% | 90%, 87% | 90%, 87% |
 | 1,000; 50 × 50 | 3 | 22%, 21% | 89%, 89% | 89%, 89% | 89%, 84% |
@@ -45,18 +45,51 @@ A model without messages calls the product's choice, swarms and rank, and stores
 | 4,000; 200 × 50 | 1 | 21% | 89% | 89% | 85% |
 | 4,000; 20 × 200 | 1 | 34% | 65% | 65% | 60% |
 
-Uploads stop at 90%. The first column reproduces the 83%, 48% and 28% that real peers had. Twice the positions help only the worst seeds, and double a server's costs.
+Uploads stop at 90%. The first column reproduces the 83%, 48% and 28% that real peers had. The factor 2 helps only the worst seeds, so I first chose 1.
+Then a real run was refused at 75.8%, because one part of its ring had too few servers.
 I expected that a server's weight in the rank must be divided by its positions. That was worse in every row: with the whole weight servers fill first, which keeps the
 workstations free for the swarms that have few servers. With 4 servers among 40 peers, the last files get fewer than 6 copies: 4.7 on average.
 
 Giving up positions when the capacity falls was rejected. A surplus costs only gossip, and a disk that its owner fills every day would move half of its data every day.
 
-MEASUREMENTS
+## Measurements
+
+200 peer processes on loopback and 3 cores of a heavily loaded machine; 10 peers are 50 times larger. One run each. The first workload is that of the 28%: files of 7,000 bytes,
+each its own segment, written and read by a client of 0.2.0. The second is `heronfs-bench scale --peers 200 capacity`, whose files share segments.
+
+| measured | 1 × capacity/mean | 2 × |
+|---|---|---|
+| Used capacity: first workload; second | 75.8%; 88.7% | **90.2%; 89.1%** |
+| Positions of a server | 12 to 16 | 30 to 37 |
+| Private memory with the first workload: a server; a workstation | 19 MiB; 5.5 MiB | 22 MiB; 4.7 MiB |
+| Median sockets: a server; a workstation | 198; 61 | 231; 77 |
+| Median idle CPU: a server; a workstation | 0.6%; 0.15% | 1.8%; 0.29% |
+| Idle traffic of the mean peer, with headers | 3.4 KB/s | 6.6 KB/s |
+| Two servers killed in the full cluster: lost chunks; pulls; time until `fsck` passes | 0; 141; 2 s | 0; 266; 17 s |
+
+Two earlier runs of the first workload collapsed, at 23% and at 75% used: writes failed with "0 live peers confirmed". The cores were saturated, and the scheduler gave a server the
+CPU share of a workstation for 14 times the uploads. Its confirmations timed out, and the retries and repairs added load. Its runs in the table gave the workstations a niceness of 12, and had no such
+failure. On separate hosts a server has its own cores; a server that really lacks CPU time for its share was not tested.
+
+Simulated, with 1,000 peers, 6,000 files and one seed (`heronfs-sim campus --peers 1000 --files 6000 --servers 50`):
+
+| simulated | no server | 50 servers, 1 × | 2 × |
+|---|---|---|---|
+| Idle: most neighbors of a workstation; of a server | 48 | 48; 416 | 48; 531 |
+| Idle: segments in the memory of the mean peer; most of a server | 1,400 | 1,500; 14,400 | 1,500; 18,900 |
+| Idle: messages and bytes a second of the mean peer | 6.1; 610 | 12.7; 1,240 | 16.1; 1,650 |
+| A night in which a fifth lose power, servers included: repair; unreadable files | 0.27 TB; 0 | 0.10 TB; 0 | not run |
+| Its morning: time until the last pull or drop | 44 s | 155 s | not run |
+
+Most of the added messages are probes: a server probes the two adjacent peers of each position every second.
+
+`heronfs-sim --large-peers --count 1000` passed: 33,587 faults, and the copies were back in range after at most 148 s.
 
 ## Usable space
 
 The sum of the free space promised 3.5 times what the cluster above accepted. `estimate_usable_bytes` instead fills a model of the ring in 64 steps, until a swarm has
-space on fewer than 3 members. With weights in proportion to the free space it predicted 19,600 files where 25,600 were stored, so it now uses the weights of the rank.
+space on fewer than 3 members. With weights in proportion to the free space it predicted 19,600 files where 25,600 were stored, so it now uses the weights of the rank,
+and predicted 26,100 (29,700 from one seed).
 `df` applies it to the window of one seed, as a ring of its own.
 
 ## Several disks
