@@ -19,7 +19,7 @@ mod voter_choice;
 pub use group::Group;
 pub use hedging::ConnectionState;
 pub use index_call::IndexCall;
-pub use lookup::{EVERY_SEED_RETRY_COUNT, Lookup};
+pub use lookup::{EVERY_SEED_RETRY_COUNT, Lookup, select_part_holders};
 pub use procedure::{CallId, CallSet, Output, PendingCall, Procedure, RoutingError};
 pub use relay::{Relay, RelayMode};
 pub use router::Router;

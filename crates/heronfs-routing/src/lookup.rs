@@ -9,7 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use heronfs_proto::control::{Answer, CallError, Location, Request, Response, Subject, Target};
+use heronfs_proto::control::{
+    Answer, CallError, Holder, Location, Request, Response, Subject, Target,
+};
 use heronfs_proto::{BootTime, Contact, ExtraPositions, MIN_COPIES, PeerId, RingKey, SegmentId};
 
 use crate::hedging::{DelayCause, HedgeTimer, MAX_HEDGE_DELAY, RELAY_DELAY_FACTOR};
@@ -524,6 +526,17 @@ impl Procedure for Lookup {
     fn poll_output(&mut self) -> Option<Output<Self::Outcome>> {
         self.calls.poll_output()
     }
+}
+
+/// Returns those `holders` of a segment that have chunks of its [part](SegmentId::list_parts)
+/// `part_id`, with the bitmaps of that part.
+pub fn select_part_holders(part_id: SegmentId, mut holders: Vec<Holder>) -> Vec<Holder> {
+    let (_, chunks) = part_id.locate_part();
+    holders.retain_mut(|holder| {
+        holder.held = (holder.held & chunks) >> chunks.trailing_zeros();
+        holder.held != 0
+    });
+    holders
 }
 
 /// Returns the union of `answers` in order of arrival. A holder's report of its own bitmap

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use heronfs_proto::control::{
-    Answer, CallError, Holder, MAX_CONFIRMED_SEGMENTS, Request, Response, Subject, Target,
+    Answer, CallError, MAX_CONFIRMED_SEGMENTS, Request, Response, Subject, Target,
 };
 use heronfs_proto::index::{BlobExtent, Entry, Layout};
 use heronfs_proto::{
@@ -76,17 +76,6 @@ pub(crate) fn list_layout_chunks(
         Some((blobs.get(slice.blob_index)?.blob_id, slice.get_byte_range()))
     });
     list_chunks_in_ranges(chunk_size, ranges)
-}
-
-/// Returns those `holders` of a segment that have chunks of its [part](SegmentId::list_parts)
-/// `part_id`, with the bitmaps of that part.
-pub fn select_part_holders(part_id: SegmentId, mut holders: Vec<Holder>) -> Vec<Holder> {
-    let (_, chunks) = part_id.locate_part();
-    holders.retain_mut(|holder| {
-        holder.held = (holder.held & chunks) >> chunks.trailing_zeros();
-        holder.held != 0
-    });
-    holders
 }
 
 /// Returns the chunks that `response` confirms of each segment, or none of one with other content.

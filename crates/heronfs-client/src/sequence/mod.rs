@@ -13,11 +13,11 @@ mod spare_blobs;
 mod splice;
 mod splice_plan;
 
+pub use heronfs_routing::select_part_holders;
+
 pub use allocation::Allocation;
 pub use blob_upload::{BlobUpload, ChunkTransfer, StoredBlob};
-pub use copy_check::{
-    Copies, CopyCheck, SegmentCopies, list_chunks_in_ranges, select_part_holders,
-};
+pub use copy_check::{Copies, CopyCheck, SegmentCopies, list_chunks_in_ranges};
 pub(crate) use copy_check::{list_file_chunks, select_equal_copies};
 pub use mutate_call::{MutateCall, MutationResults};
 pub(crate) use spare_blobs::SPARE_LIFETIME;

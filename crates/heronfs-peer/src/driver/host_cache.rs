@@ -12,7 +12,7 @@ use heronfs_net::{CallDriver, ControlPool};
 use heronfs_proto::control::Answer;
 use heronfs_proto::index::{BlobStatus, Consistency, IndexRequest, IndexResponse, Query, Reply};
 use heronfs_proto::{BlobId, BootTime, VolumeId};
-use heronfs_routing::{Group, IndexCall, Lookup, Procedure, Router};
+use heronfs_routing::{Group, IndexCall, Lookup, Procedure, Router, select_part_holders};
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use super::data_plane::DataPlane;
@@ -106,14 +106,14 @@ impl PeerHost {
 impl Host for PeerHost {
     fn create_locator(&self) -> Locator {
         let host = self.clone();
-        Arc::new(move |segment_id, retry_count| {
+        Arc::new(move |part_id, retry_count| {
             let host = host.clone();
             async move {
-                let now = BootTime::now();
+                let (now, (segment_id, _)) = (BootTime::now(), part_id.locate_part());
                 let lookup =
                     Lookup::for_holders(now, &host.router, segment_id, CALL_TIMEOUT, retry_count);
                 match host.run_procedure(lookup).await {
-                    Ok(Answer::Holders(holders)) => holders,
+                    Ok(Answer::Holders(holders)) => select_part_holders(part_id, holders),
                     _ => Vec::new(),
                 }
             }

@@ -459,4 +459,21 @@ fn cache_of_a_storage_peer_fetches_with_the_capability_of_its_client() {
         });
         cluster.run(&["cache", "clear"]).expect_success();
     }
+
+    // Most of these files are in packs, whose holders are not at the keys of the files' own blobs.
+    let (file_count, file_bytes) = (40, 1000);
+    fs::create_dir(cluster.get_local_path("tree")).unwrap();
+    for index in 0..file_count {
+        let path = cluster.get_local_path(format!("tree/{index}"));
+        fs::write(path, generate_content(&index.to_string(), file_bytes)).unwrap();
+    }
+    cluster.run(&["put", "-r", "tree", "/data/tree"]).expect_success();
+    wait_until(|| {
+        for index in 0..file_count {
+            let content = generate_content(&index.to_string(), file_bytes);
+            cluster.assert_content(&format!("/data/tree/{index}"), &content);
+        }
+        let status = cluster.run(&["cache", "status", "--json"]).expect_json();
+        (status["chunk_count"].as_u64() >= Some(file_count)).then_some(()).ok_or(status.to_string())
+    });
 }
