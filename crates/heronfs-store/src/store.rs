@@ -78,6 +78,13 @@ struct Shared {
     metadata_log: Mutex<MetadataLog>,
 }
 
+impl Drop for Shared {
+    /// A child that another thread has forked shares the lock until its `exec`, so a close may not end it.
+    fn drop(&mut self) {
+        let _ = self.locked_directory.unlock();
+    }
+}
+
 /// Returns the disk space of a chunk file with `length` bytes of data.
 pub(crate) fn get_footprint(length: u32) -> u64 {
     (u64::from(length) + Trailer::get_max_bytes(length) as u64)

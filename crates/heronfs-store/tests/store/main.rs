@@ -23,7 +23,10 @@ fn open_store(data_directory: &Path) -> Store {
 
 fn build_chunk_id(index: u32) -> ChunkId {
     let volume_id = VolumeId(u128::MAX);
-    ChunkId { blob_id: BlobId { volume_id, epoch: u64::MAX, sequence: u64::MAX }, index }
+    ChunkId {
+        blob_id: BlobId { volume_id, epoch: u64::MAX, sequence: BlobId::PACK_MARK - 1 },
+        index,
+    }
 }
 
 fn generate_data(length: usize) -> Vec<u8> {

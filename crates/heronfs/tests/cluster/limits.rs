@@ -50,6 +50,7 @@ fn documented_limits_equal_the_constants() {
         index::MAX_REVOCATIONS,
         index::MAX_GRANT_REMOVALS,
         heronfs_proto::MAX_MACHINE_COUNT,
+        heronfs_proto::MAX_POSITION_COUNT,
         heronfs_proto::enrollment::MAX_TOKEN_COUNT,
         heronfs_net::MAX_ENROLLMENT_SESSIONS,
         heronfs_net::MAX_ENROLLMENT_MESSAGE_BYTES,

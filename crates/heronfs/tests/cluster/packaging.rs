@@ -25,13 +25,14 @@ fn peer_accepts_every_example_key_notifies_systemd_and_exports_the_alerted_metri
     let socket = UnixDatagram::bind(&socket_path).unwrap();
     socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
 
-    // The arguments override every example address, so the peer contacts nothing.
+    // The arguments override every example address and directory, so the peer contacts nothing.
     let mut command = build_bare_command(&[
         "peer",
         "--json",
         "--config=config.toml",
         "--credential=peer.pem",
         "--data-dir=data",
+        "--storage-dirs=second-disk",
         "--listen=127.0.0.1:0",
         "--metrics-listen=127.0.0.1:0",
     ]);
