@@ -298,13 +298,31 @@ pub(crate) fn replace_private_file(path: &Path, contents: &[u8]) -> io::Result<(
     write_through_temporary_file(path, contents, |file| file.persist(path))
 }
 
+/// Like [`replace_private_file`], but `contents` is at `pending_path` during the fsync, so it survives
+/// the end of the process. A power loss can damage the file at `pending_path`, but not that at `path`.
+pub(crate) fn replace_through_pending_file(
+    path: &Path,
+    pending_path: &Path,
+    contents: &[u8],
+) -> io::Result<()> {
+    let directory = get_parent_directory(path);
+    let mut file = NamedTempFile::new_in(directory)?;
+    file.write_all(contents)?;
+    file.persist(pending_path)?.sync_all()?;
+    std::fs::rename(pending_path, path)?;
+    File::open(directory)?.sync_all()
+}
+
+fn get_parent_directory(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
 fn write_through_temporary_file(
     path: &Path,
     contents: &[u8],
     rename: impl FnOnce(NamedTempFile) -> Result<File, PersistError>,
 ) -> io::Result<()> {
-    let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
-    let directory = parent.unwrap_or(Path::new("."));
+    let directory = get_parent_directory(path);
     let mut file = NamedTempFile::new_in(directory)?;
     file.write_all(contents)?;
     file.as_file().sync_all()?;

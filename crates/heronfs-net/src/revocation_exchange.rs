@@ -20,7 +20,7 @@ use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
 use crate::authority::validate_credential_name;
-use crate::credential::replace_private_file;
+use crate::credential::replace_through_pending_file;
 use crate::network::Network;
 use crate::pool::{ControlPool, Responder};
 use crate::revocation::ALL_USERS;
@@ -35,6 +35,8 @@ const NAMES_FILE_NAME: &str = "revocations";
 const GRANT_REMOVALS_FILE_NAME: &str = "grant-removals";
 const MACHINES_FILE_NAME: &str = "revoked-machines";
 const MIN_SEQUENCES_FILE_NAME: &str = "capability-expiry";
+/// A file has this extension until its fsync has returned.
+const PENDING_EXTENSION: &str = "pending";
 /// The expiry of capabilities is stored this often, if it has changed.
 const MIN_SEQUENCES_STORE_INTERVAL: Duration = Duration::from_secs(300);
 
@@ -90,16 +92,13 @@ pub struct RevocationExchange {
 impl RevocationExchange {
     /// Loads the list in `data_directory`. A damaged list is skipped; neighbors restore it.
     pub fn open(pool: ControlPool, data_directory: &Path) -> Self {
-        pool.network().add_revocations(Revocations {
-            names: load_list(&data_directory.join(NAMES_FILE_NAME)),
-            grant_removals: load_list(&data_directory.join(GRANT_REMOVALS_FILE_NAME)),
-            machines: load_list(&data_directory.join(MACHINES_FILE_NAME)),
-            signed_lists: Vec::new(),
-        });
+        pool.network().add_revocations(load_revocations(data_directory, ""));
         let min_sequences: Vec<_> = load_list(&data_directory.join(MIN_SEQUENCES_FILE_NAME));
         let expiry = &pool.network().trust_store().capability_expiry;
         expiry.write().restore_min_sequences(BootTime::now(), &min_sequences);
         let stored_list = Arc::new(Mutex::new(pool.network().list_revocations()));
+        // Pending files are not durable, so `stored_list` excludes them and `run` stores them again.
+        pool.network().add_revocations(load_revocations(data_directory, PENDING_EXTENSION));
         Self { pool, data_directory: data_directory.to_owned(), stored_list }
     }
 
@@ -207,7 +206,10 @@ impl RevocationExchange {
             let new_lists = pushed_lists.iter().filter(|it| !previous_lists.contains(it));
             additions.signed_lists = new_lists.cloned().collect();
             while pushes.try_join_next().is_some() {}
-            if additions != Revocations::default() {
+            let start_pushes = async {
+                if additions == Revocations::default() {
+                    return;
+                }
                 for neighbor in list_neighbors().await {
                     let Some(request) = self.build_push(neighbor, &additions) else { continue };
                     let pool = self.pool.clone();
@@ -215,9 +217,10 @@ impl RevocationExchange {
                         timeout(CALL_TIMEOUT, pool.call(neighbor, request)).await
                     });
                 }
-            }
+            };
+            // `list_neighbors` waits for the control loop, which must not delay the write.
+            let (result, ()) = tokio::join!(self.store_list(), start_pushes);
             known = list;
-            let result = self.store_list().await;
             if let Err(error) = &result
                 && is_stored
             {
@@ -267,7 +270,8 @@ impl RevocationExchange {
 
     async fn store_record(&self, file_name: &str, record: Vec<u8>) -> io::Result<()> {
         let path = self.data_directory.join(file_name);
-        spawn_blocking(move || replace_private_file(&path, &record)).await?
+        let pending_path = path.with_extension(PENDING_EXTENSION);
+        spawn_blocking(move || replace_through_pending_file(&path, &pending_path, &record)).await?
     }
 
     async fn poll_neighbors<F: Future<Output = Vec<Contact>>>(
@@ -285,6 +289,16 @@ impl RevocationExchange {
             };
             sleep(if result.is_some() { REVOCATION_SYNC_INTERVAL } else { RETRY_INTERVAL }).await;
         }
+    }
+}
+
+fn load_revocations(data_directory: &Path, extension: &str) -> Revocations {
+    let build_path = |file_name| data_directory.join(file_name).with_extension(extension);
+    Revocations {
+        names: load_list(&build_path(NAMES_FILE_NAME)),
+        grant_removals: load_list(&build_path(GRANT_REMOVALS_FILE_NAME)),
+        machines: load_list(&build_path(MACHINES_FILE_NAME)),
+        signed_lists: Vec::new(),
     }
 }
 

@@ -104,6 +104,23 @@ async fn grant_removal_is_acknowledged_only_once_it_is_stored() {
     assert_eq!(ExchangingPeer::start(&cluster, &directory).network.list_revocations(), list);
 }
 
+#[tokio::test]
+async fn revocation_survives_a_restart_between_its_write_and_its_rename() {
+    let (cluster, directory) = (Cluster::new(), tempfile::tempdir().unwrap());
+    let peer = ExchangingPeer::start(&cluster, directory.path());
+    // The rename onto a directory fails, which leaves the same files as a kill during the fsync.
+    let path = directory.path().join("revocations");
+    std::fs::create_dir(&path).unwrap();
+    let list = Revocations::from_names(["analyst"]);
+    request_revocation(Network::new(&cluster.admin).unwrap(), &peer, list.clone()).await;
+    drop(peer);
+
+    let restarted_peer = ExchangingPeer::start(&cluster, directory.path());
+    assert_eq!(restarted_peer.network.list_revocations(), list);
+    std::fs::remove_dir(&path).unwrap();
+    wait_until(|| path.is_file()).await;
+}
+
 /// A known issue: every connection receives the whole list, so its size is limited.
 #[tokio::test]
 #[should_panic(expected = "revoked credentials is reached")]
