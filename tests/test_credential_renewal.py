@@ -84,7 +84,8 @@ def test_enrolled_cluster_starts_after_six_months_switched_off(tmp_path):
     with start_cluster(tmp_path, 12, "--enroll") as cluster:
         assert cluster.get_entry("/data/directory")["type"] == "directory"
         totals = json.loads(cluster.run("peers", "--json").stdout.splitlines()[-1])
-        assert totals["peers_by_issuer"] == {"peer": 7}
+        assert totals["peers_by_issuer"] == {"peer": 6}
+        assert totals["peers_by_role"] == {"index": 6, "storage": 6}
         wait_until(lambda: get_expiry(cluster) > time.strftime("%F"), "the stored renewal")
 
 
