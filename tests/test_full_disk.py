@@ -57,8 +57,15 @@ def limit_inodes(directory: Path, free_count: int) -> None:
     subprocess.run(["mount", "-o", options, directory], check=True)
 
 
-def test_retire_fails_for_a_peer_that_cannot_write_its_state(small_directory):
-    with start_cluster(small_directory, peer_count=4) as cluster:
+def test_retire_fails_for_a_peer_that_cannot_write_its_state(small_directory, tmp_path_factory):
+    # Only peer 0 uses the tmpfs: `retire` requires 3 other peers that accept uploads.
+    cluster_directory = tmp_path_factory.mktemp("cluster")
+    with start_cluster(cluster_directory, peer_count=4):
+        pass
+    data_directory = cluster_directory / "peers/0/data"
+    subprocess.run(["mv", data_directory, small_directory], check=True)
+    data_directory.symlink_to(small_directory / "data")
+    with start_cluster(cluster_directory, peer_count=4) as cluster:
         address = cluster.environment["HERONFS_SEEDS"].split(",")[0]
         limit_inodes(small_directory, 0)
         result = cluster.run("retire", "--timeout", "3s", address, check=False)
