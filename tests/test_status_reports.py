@@ -55,8 +55,8 @@ def test_command_reports_an_index_that_refuses_writes(cluster, read_only_cluster
 def test_fsck_fails_if_its_grant_ends_during_the_check(cluster, prefix, tmp_path):
     credential, tree = tmp_path / "user.pem", tmp_path / "tree"
     tree.mkdir()
-    # The listing has two pages, and the report of the first exceeds the buffer of a pipe.
-    for index in range(1100):
+    # The check lists up to 13,000 files ahead, and the report of the first exceeds a pipe's buffer.
+    for index in range(15_000):
         (tree / f"{index:0200}").touch()
     cluster.run("volume", "create", prefix)
     cluster.run("put", "-r", tree, f"/{prefix}")

@@ -32,6 +32,10 @@ def volume_directory(cluster):
 
 def assert_striped_content(cluster, name: str, expected: bytes) -> None:
     assert cluster.get_entry(f"/data/{name}")["stripe_width"] > 1
+    assert_content(cluster, name, expected)
+
+
+def assert_content(cluster, name: str, expected: bytes) -> None:
     assert cluster.run("cat", f"/data/{name}").stdout == expected
     offset, length = 5 * MIB - 3, MIB
     part = cluster.run("cat", f"/data/{name}", "--offset", offset, "--length", length).stdout
@@ -44,7 +48,8 @@ def test_file_and_pipe_have_the_same_content_and_hash(cluster, volume_directory,
     cluster.run("put", tmp_path / "source", "/data/file")
     cluster.run("put", "-", "/data/pipe", input=content)
     for name in ("file", "pipe"):
-        assert_striped_content(cluster, name, content)
+        # A pipe is striped only if it outruns its upload, which the test of a draft enforces.
+        assert_content(cluster, name, content)
         assert (volume_directory / name).read_bytes() == content
         cluster.run("get", f"/data/{name}", tmp_path / name)
         assert (tmp_path / name).read_bytes() == content
@@ -81,7 +86,8 @@ def test_draft_is_right_after_changes_to_its_unsent_chunks(cluster, volume_direc
 
 def test_edit_of_a_striped_file_reuses_its_blob(cluster, volume_directory, tmp_path):
     content, path = bytearray(os.urandom(CONTENT_BYTES)), volume_directory / "edited"
-    path.write_bytes(content)
+    (tmp_path / "source").write_bytes(content)
+    cluster.run("put", tmp_path / "source", "/data/edited")
     blob_id = cluster.get_entry("/data/edited")["blobs"][0]
     with path.open("r+b", buffering=0) as file:
         for offset in (70_000, 9 * MIB, len(content)):
