@@ -334,7 +334,8 @@ impl Store {
         (&self.0.data_directory, &self.0.locked_directory)
     }
 
-    pub(crate) fn chunk_directory(&self) -> &Path {
+    /// Returns the path of the directory with the chunk files.
+    pub fn chunk_directory(&self) -> &Path {
         &self.0.chunk_directory
     }
 

@@ -64,6 +64,25 @@ fn check_distinct_directories(directories: &[&PathBuf]) -> Result<(), PeerError>
     }
 }
 
+/// Fails if a symbolic link or a bind mount gives `store` the chunk directory of one of `earlier_stores`.
+/// Each file would be its own duplicate, and the chunk scan would remove it.
+fn check_distinct_chunk_directories(
+    store: &Store,
+    earlier_stores: &[(PathBuf, Store)],
+) -> Result<(), PeerError> {
+    let get_inode = |path: &Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
+    let path = store.chunk_directory();
+    let Some(inode) = get_inode(path) else { return Ok(()) };
+    let mut earlier_paths = earlier_stores.iter().map(|(_, other)| other.chunk_directory());
+    match earlier_paths.find(|other| get_inode(other) == Some(inode)) {
+        None => Ok(()),
+        Some(other) => Err(PeerError::InvalidSetting(format!(
+            "{path:?} and {other:?} are the same directory; remove the symbolic link or the bind \
+             mount, or the entry of storage-dirs"
+        ))),
+    }
+}
+
 impl Stores {
     /// Fails if a setting is wrong. A storage directory that has worked before and now fails does not
     /// keep the peer from serving the others.
@@ -101,6 +120,7 @@ impl Stores {
                 }
                 result => result?,
             };
+            check_distinct_chunk_directories(&store, &opened)?;
             let default_reserve_bytes = (file_systems[index].1 / 20).min(MAX_DEFAULT_RESERVE_BYTES);
             store.set_reserve(config.reserve_bytes.unwrap_or(default_reserve_bytes));
             adopt_cluster_id(directory, &cluster_id);

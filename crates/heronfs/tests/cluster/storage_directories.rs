@@ -125,3 +125,24 @@ fn directory_of_another_peer_or_cluster_or_a_repeated_one_is_refused() {
         cluster.run(&arguments).expect_failure(exit_code, cause);
     }
 }
+
+#[test]
+fn linked_chunk_directory_is_refused_and_keeps_its_files() {
+    let (cluster, _, directories) = start_cluster();
+    let (peer, link) = (&cluster.peers()[0], directories[0].join("chunks"));
+    peer.kill();
+    fs::rename(&link, cluster.get_local_path("away")).unwrap();
+    std::os::unix::fs::symlink(directories[1].join("chunks"), &link).unwrap();
+    let chunk_ids = list_chunks(&directories[1]);
+    let credential = cluster.directory().join("credentials/peer.pem");
+    let [credential, data, directory] =
+        [&credential, &directories[0], &directories[1]].map(|it| it.to_str().unwrap());
+    let arguments = ["--credential", credential, "--data-dir", data, "--storage-dirs", directory];
+    let arguments = [&["peer", "--listen", "127.0.0.1:0"][..], &arguments].concat();
+    cluster.run(&arguments).expect_failure(2, "are the same directory");
+    assert_eq!(list_chunks(&directories[1]), chunk_ids);
+
+    fs::remove_file(&link).unwrap();
+    peer.start().unwrap();
+    wait_for_one_file_of_each_chunk(&cluster, &directories);
+}
