@@ -102,3 +102,33 @@ and predicted 26,100 (29,700 from one seed).
 | Reopening a replaced disk while the peer runs | Not built. A restart takes a second and repairs nothing. |
 
 A failed disk's chunks are withdrawn in memory and get no marker, because the disk may hang. So they are no source for a repair, whereas the only disk of a peer stays one.
+
+## Independent test
+
+Clusters of 3 or 4 peer processes, one run each. Several positions need over 20 peers, so they were only read.
+
+| tried | result | cause | fix |
+|---|---|---|---|
+| `chunks/` of the data directory is a symbolic link to that of a storage directory, on 3 of 3 peers | **All 40 chunks were removed from every peer within 2 s.** | The check for a repeated directory and the lock cover only the parent of `chunks/`. The scan verified a file through one path, and removed it as a duplicate through the other. | Done: the start compares the inodes of the chunk directories. Proposed for union file systems: create a file in each, and look for it in the others. |
+| The data directory of a stopped peer as a storage directory | Accepted; its 40 chunks were removed as duplicates. | A directory records its cluster, but not its peer. | Proposed: refuse a storage directory with an `identity`. Deleting that file then merges two peers on purpose. |
+| A storage directory becomes read-only on 3 of 3 peers | `get` fails. With one disk it succeeds. After a start in that state, a writable disk stays unused. | `forget_all_chunks` also ends reads. `Store::open` needs to write `segments.log`. | Proposed: serve withdrawn files to readers and repairs while they can be opened; open the log at its first use; retry a failed open. |
+| `storage-dirs` at feature level 2, then a rollback | 25 of 60 chunks had no copy, until their files were moved. | Only the changelog says to wait for `upgrade finalize`. | Proposed: `select_disk` uses only the data directory below level 3. |
+| An unmounted mount point as a known storage directory | 18 of 40 chunks went to the parent file system. | Only a missing directory counts as absent. | Proposed: so does a known one without `format` and `chunks/`, until the user confirms it. |
+
+These worked:
+
+- Swapped, emptied, copied and nested directories. A second bind mount and a regular file are refused.
+- An empty data directory beside a used storage directory.
+- A disk that another program has filled gets no chunks, and the others fill up.
+- 300 small files, packed over 3 disks, with the loss of a data directory and of another peer's storage directory.
+- `retire`, which refuses while a disk is absent.
+- 80 s of random removals and returns of directories, some with `SIGKILL`, under writes. All 586 acknowledged files were right, and each peer had one file of each of the 4,025 chunks.
+
+From reading:
+
+- `Swarm`, `View` and the absences are keyed by peer ID, so no path was found on which a peer counts twice. The limit of positions is 1 below feature level 3, and each message with a `PeerInfo` is checked against the certificate.
+- A withdrawal that overtakes the end of an upload leaves no false copy, because `ChunkLost` invalidates the transfer. A late write to a withdrawn disk can make the peer delete the pulled copy on another disk, because `ChunkLost` names no disk. That costs one more repair.
+- A server compares its absent neighbors with the live ones alone, once those exceed 40. Its thresholds of a mass absence are therefore a quarter and a sixth, not a third and a fifth, which only delays refills.
+- A server that enrolls with the default token falls to one position, and moves most of its data. The steps for a running cluster do not mention `--max-ring-positions`.
+- Name resolution runs on the threads of the data directory's disk, so its hang also stops the updates of the address and the seeds.
+- The property test of `KeySet` is at least as strict as that of `KeyRange::subtract`. It checks every key, empty sets, disjoint intervals and `covers`, which had no property test.
