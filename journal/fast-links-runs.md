@@ -1,6 +1,6 @@
 # Full-size runs of fast readers and writers
 
-Release builds on a 32-vCPU AMD EPYC guest that ran nothing else, seed 1, one run for each row. No read failed. [performance.md](../docs/performance.md) has the commands.
+Release builds on a 32-vCPU AMD EPYC guest that ran nothing else, seed 1 unless stated, one run for each row. No read failed. [performance.md](../docs/performance.md) has the commands.
 Most builds had 16 code generation units, to build faster. Each cell is the slowest read through `cat`, the mount and S3.
 
 | workload | commit | what it adds | first reads | rereads |
@@ -9,16 +9,19 @@ Most builds had 16 code generation units, to build faster. Each cell is the slow
 | | 84d1a161 | Striped files with the earlier scheduler | 2.36, 2.45, 2.23 | none, 0.15, none |
 | | 2bc96fa3 | The read budget | 1.07, 1.32, 1.07 | 1.05, 0.17, 1.07 |
 | | 95c34953 | One stream for each run of the mount, and later fixes | 1.07, 1.17, 1.13 | 1.02, 0.17, 1.09 |
-| `fast_weekend` | 2bc96fa3 | The read budget, tiers | 2.71, 2.00, 2.96 | 1.35, 0.17, 2.77 |
+| `fast_weekend` | 6a71c743 | Release 0.2.0 | 4.51, 3.11, 3.22 | 3.21, 4.51, 3.23 |
+| | 2bc96fa3 | The read budget, tiers | 2.71, 2.00, 2.96 | 1.35, 0.17, 2.77 |
 | | c9e3beed | Readers share striped files; the mount's stream | 1.22, 1.37, 1.46 | 1.79, 0.20, 3.29 |
 | | a1c7ca42 | Every holder of a late segment; tiers for scattered segments. The vCPUs waited 95 s for their host. | 1.19, 1.14, 1.29 | 2.21, 0.18, 1.22 |
+| | 3d33f762 | Fewer repeated blocks; no wait for a slow cache disk's first read | 1.35, 1.21, 1.54 | 2.52, 0.18, 1.31 |
+| | 3d33f762 | The same with seed 2 | 1.14, 1.14, 1.07 | 1.24, 0.19, 1.04 |
 | `fast_jobs` | 2bc96fa3 | | 1.27, 3.07, 1.87 | 1.27, 2.73, 1.00 |
 | | a1c7ca42 | | 1.15, 1.08, 1.24 | 1.27, 0.73, 1.07 |
 | `disks` (p99) | c9e3beed | | 1.14, 1.20, 1.14 | 1.08, 0.09, 1.12 |
 | `disks_flash` | a1c7ca42 | | 1.04, 1.04, 1.04 | |
 
 Striping alone gains a reader nothing: the earlier scheduler's window and read-ahead limit it. Release 0.2.0 had 1.08 to 1.10 and 1.13 on `disks`, so that run is a regression.
-Every large outlier of the later weekend runs had a host's cache on a slow disk as a source.
+The large outliers of the later weekend runs are nearly all of one file of seed 1, which several hosts read. The guess is a host's cache on a slow disk as a source; it is not confirmed, and two fixes for it did not remove them.
 
 **The preload.** A host with 200 Mbit/s needs 3 minutes to store 4 GiB, so these workloads raise the links during the preload. Peers can then overestimate their link's capacity.
 

@@ -115,6 +115,8 @@ Clusters of 3 or 4 peer processes, one run each. Several positions need over 20 
 | `storage-dirs` at feature level 2, then a rollback | 25 of 60 chunks had no copy, until their files were moved. | Only the changelog says to wait for `upgrade finalize`. | Proposed: `select_disk` uses only the data directory below level 3. |
 | An unmounted mount point as a known storage directory | 18 of 40 chunks went to the parent file system. | Only a missing directory counts as absent. | Proposed: so does a known one without `format` and `chunks/`, until the user confirms it. |
 
+The start now also creates a file in each chunk directory and looks for it in the others, for union file systems. Only the symbolic link was tested.
+
 These worked:
 
 - Swapped, emptied, copied and nested directories. A second bind mount and a regular file are refused.

@@ -64,8 +64,18 @@ fn check_distinct_directories(directories: &[&PathBuf]) -> Result<(), PeerError>
     }
 }
 
-/// Fails if a symbolic link or a bind mount gives `store` the chunk directory of one of `earlier_stores`.
-/// Each file would be its own duplicate, and the chunk scan would remove it.
+/// Returns whether a new file in `directory` appears in `other_directory`. It is named like a partial
+/// chunk, which the next start removes.
+fn is_visible_in(directory: &Path, other_directory: &Path) -> bool {
+    let name = format!("{}.partial", rand::random::<u64>());
+    let is_created = std::fs::File::create_new(directory.join(&name)).is_ok();
+    let is_visible = is_created && other_directory.join(&name).exists();
+    let _ = std::fs::remove_file(directory.join(&name));
+    is_visible
+}
+
+/// Fails if a symbolic link, a bind mount or a union file system gives `store` the chunk directory
+/// of one of `earlier_stores`. Each file would be its own duplicate, and the chunk scan would remove it.
 fn check_distinct_chunk_directories(
     store: &Store,
     earlier_stores: &[(PathBuf, Store)],
@@ -74,7 +84,11 @@ fn check_distinct_chunk_directories(
     let path = store.chunk_directory();
     let Some(inode) = get_inode(path) else { return Ok(()) };
     let mut earlier_paths = earlier_stores.iter().map(|(_, other)| other.chunk_directory());
-    match earlier_paths.find(|other| get_inode(other) == Some(inode)) {
+    // A full or read-only disk accepts no new file.
+    let is_shared = |other: &&Path| {
+        is_visible_in(path, other) || is_visible_in(other, path) || get_inode(other) == Some(inode)
+    };
+    match earlier_paths.find(is_shared) {
         None => Ok(()),
         Some(other) => Err(PeerError::InvalidSetting(format!(
             "{path:?} and {other:?} are the same directory; remove the symbolic link or the bind \
