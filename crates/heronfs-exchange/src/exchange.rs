@@ -169,7 +169,8 @@ impl Exchange {
             state.scheduler.request_batch(BootTime::now(), stream_id);
         }
         state.streams.insert(stream_id, ((!is_prefetch).then_some(sender), locator));
-        BlockStream { shared: self.shared.clone(), stream_id, events: events.into() }
+        let (shared, cache_usage) = (self.shared.clone(), Mutex::default());
+        BlockStream { shared, stream_id, events: events.into(), cache_usage }
     }
 
     /// Tells holders from now on that a cache at `address` serves the blocks of this exchange.
@@ -359,6 +360,7 @@ pub struct BlockStream {
     shared: Arc<SharedExchange>,
     stream_id: StreamId,
     events: tokio::sync::Mutex<mpsc::UnboundedReceiver<StreamEvent>>,
+    cache_usage: Mutex<(u64, Duration)>,
 }
 
 impl BlockStream {
@@ -390,6 +392,12 @@ impl BlockStream {
         self.shared.inspect_scheduler(|scheduler| scheduler.is_unreachable(self.stream_id))
     }
 
+    /// Records for the log that the consumer got `block_count` blocks from a cache instead, after `wait_time`.
+    pub fn record_cached_blocks(&self, block_count: u64, wait_time: Duration) {
+        let mut usage = self.cache_usage.lock();
+        *usage = (usage.0 + block_count, usage.1 + wait_time);
+    }
+
     /// Returns the next event, or `None` for a prefetch. This is cancel safe.
     pub async fn receive_event(&self) -> Option<StreamEvent> {
         let mut events = self.events.lock().await;
@@ -404,9 +412,12 @@ impl BlockStream {
 impl Drop for BlockStream {
     fn drop(&mut self) {
         let mut state = self.shared.state.lock();
+        let profile = state.scheduler.get_profile(BootTime::now(), self.stream_id);
         state.scheduler.close_stream(self.stream_id);
         let _entry = state.streams.remove(&self.stream_id);
         // The locator may own the last reference to a client, so it is dropped without the lock.
         drop(state);
+        let (cached_block_count, cache_wait_time) = *self.cache_usage.get_mut();
+        profile.inspect(|profile| profile.write_log(cached_block_count, cache_wait_time));
     }
 }

@@ -23,6 +23,7 @@ pub use block::{Block, BlockId, DeliveredBlock, Origin};
 pub use block_receiver::BlockReceiver;
 pub use exchange::{BlockStream, Exchange, ExchangeConfig, Locator, StreamEvent, WorkerFactory};
 pub use scheduler::{Extent, MAX_READ_AHEAD_BLOCKS, MAX_WINDOW_BLOCKS, MIN_DISK_SPEEDUP};
+pub use scheduler::{READ_LOG_TARGET, ReadProfile};
 pub use server::*;
 pub use subscription::BitmapWord;
 pub use tracker::Admission;

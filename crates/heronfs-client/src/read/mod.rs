@@ -5,6 +5,7 @@ mod cache;
 mod extent_producer;
 mod file;
 mod node;
+mod profile;
 mod read_ahead;
 mod run_stream;
 mod stream;
@@ -115,6 +116,7 @@ impl Client {
     /// Fetching starts on the answer of any voter, so that it overlaps an index election. The
     /// stream is returned only once a linearizable read has confirmed that version.
     pub async fn read(&self, path: &RemotePath, options: OpenOptions) -> Result<ReadStream> {
+        let requested_at = BootTime::now();
         self.exchange().preconnect();
         let mut confirmation = pin!(self.open(path, options.clone()));
         let start_tentatively = async {
@@ -133,7 +135,8 @@ impl Client {
         };
         let confirmed_stream = tentative_stream.and_then(|stream| stream.confirm_version(&file));
         // This read started before its open, which found the version current.
-        Ok(confirmed_stream.unwrap_or_else(|| file.allow_retained().read_range(options.range)))
+        let read_range = || file.allow_retained().read_range(options.range);
+        Ok(confirmed_stream.unwrap_or_else(read_range).record_open(requested_at))
     }
 
     /// Awaits `index_call`, which precedes a read of `path`. If that is slow or the range is short,

@@ -14,6 +14,7 @@ use tokio::time::{Instant, timeout_at};
 use super::File;
 use super::extent_producer::ExtentProducer;
 use super::file::PinnedVersion;
+use super::profile::StreamProfile;
 use crate::{Error, Result};
 
 /// A wait is counted in these steps, so that a pause of the process does not count as one.
@@ -26,6 +27,7 @@ pub struct ReadStream {
     /// The start of the read, while a lease must still show that the version was current then.
     started_at: Option<BootTime>,
     read_ahead_count: u64,
+    profile: StreamProfile,
 }
 
 impl ReadStream {
@@ -34,12 +36,20 @@ impl ReadStream {
         ranges: impl IntoIterator<Item = Range<u64>>,
         started_at: Option<BootTime>,
     ) -> Self {
+        let profile = StreamProfile::new(&version.path);
         Self {
             producer: ExtentProducer::from_ranges(version, ranges, false),
             ready: VecDeque::new(),
             started_at,
             read_ahead_count: MAX_READ_AHEAD_BLOCKS,
+            profile,
         }
+    }
+
+    /// Records for the log that the read began at `requested_at`, and has now opened its file.
+    pub(super) fn record_open(mut self, requested_at: BootTime) -> Self {
+        self.profile.record_open(requested_at);
+        self
     }
 
     /// Returns the version's attributes.
@@ -88,6 +98,7 @@ impl ReadStream {
                 }
                 return Ok(());
             }
+            let wait_started_at = BootTime::now();
             self.start_fetching().await?;
             match timeout_at(step_end, self.producer.blocks.receive_event()).await {
                 Ok(Some(StreamEvent::Blocks(blocks))) => {
@@ -111,6 +122,7 @@ impl ReadStream {
             }
             let client = &self.producer.version.client;
             let byte_count = self.ready.iter().map(|bytes| bytes.len() as u64).sum();
+            self.profile.record_wait(wait_started_at, byte_count);
             client
                 .progress()
                 .add_downloaded_bytes(byte_count, client.exchange().count_busy_sources());

@@ -70,6 +70,7 @@ impl Scheduler {
             stream.fetches.iter().any(|fetch| fetch.segment_id == segment_id).then_some(*id)
         };
         for stream_id in self.streams.iter().filter_map(reads_segment).collect::<Vec<_>>() {
+            self.streams.get_mut(&stream_id).expect("found above").profiler.record_holders(now);
             self.maintain_links(now, stream_id, |fetch| fetch.segment_id == segment_id);
         }
         self.schedule_all_loads(now);
@@ -187,7 +188,7 @@ impl Scheduler {
         fetch.is_started = true;
         let block_count = fetch.iter_missing_chunks(self.chunk_size).count() as f64
             * f64::from(self.chunk_size.block_count());
-        let bound_seconds = &mut stream.holder_bound.segment_seconds;
+        let bound_seconds = &mut stream.profiler.segment_seconds;
         *bound_seconds = bound_seconds.max(block_count * block_seconds);
         let blob = self.blobs.get_mut(&fetch.blob_id).expect("a fetch keeps its blob");
         let segment = blob.segments.get_mut(&fetch.segment_id.index).expect("a fetch keeps it");

@@ -6,13 +6,13 @@ mod budget;
 mod cache_disks;
 mod deadlines;
 mod fetch;
-mod holder_bound;
 mod holder_choice;
 mod holder_rate;
 mod late_blocks;
 mod links;
 mod liveness;
 mod loads;
+mod profile;
 mod rate_floor;
 mod read_ahead;
 mod replies;
@@ -38,6 +38,8 @@ use self::budget::Budget;
 pub use self::budget::{MAX_READ_AHEAD_BLOCKS, MAX_WINDOW_BLOCKS};
 pub use self::cache_disks::MIN_DISK_SPEEDUP;
 use self::fetch::Fetch;
+use self::profile::LinkCounters;
+pub use self::profile::{READ_LOG_TARGET, ReadProfile};
 pub use self::replies::ReceivedBlock;
 use self::source::Source;
 pub use self::source::SourceId;
@@ -126,6 +128,7 @@ pub struct Scheduler {
     stalls_checked_at: BootTime,
     /// The time of the latest verified block.
     verified_at: BootTime,
+    link_counters: LinkCounters,
     pending: PendingWork,
     next_id: u64,
     ticked_at: BootTime,
@@ -159,6 +162,7 @@ impl Scheduler {
             stalled_ids: VecDeque::new(),
             stalls_checked_at: BootTime::ZERO,
             verified_at: BootTime::ZERO,
+            link_counters: LinkCounters::default(),
             pending: PendingWork::default(),
             next_id: 0,
             ticked_at: BootTime::ZERO,
@@ -239,7 +243,6 @@ impl Scheduler {
         let stream =
             self.streams.remove(&stream_id).or_else(|| self.idle_streams.remove(&stream_id));
         if let Some(stream) = stream.filter(|stream| stream.is_long) {
-            self.report_holder_bound(&stream);
             self.budget.remove_long_stream(stream.block_count);
         }
     }
@@ -262,6 +265,7 @@ impl Scheduler {
         let segment = blob.segments.entry(segment_id.index).or_insert_with(|| Segment::new(now));
         segment.used_at = now;
         let capability = extent.capability.clone();
+        stream.profiler.record_extent(now, segment_id.blob_id, self.link_counters);
         stream.push_extent(now, extent, self.chunk_size);
         self.update_capability(segment_id.blob_id, capability);
         self.refresh_stream(now, stream_id);
@@ -316,6 +320,7 @@ impl Scheduler {
         for stream_id in self.streams.keys().copied().collect::<Vec<_>>() {
             self.deliver_blocks(now, stream_id);
             self.maintain_links(now, stream_id, |_| true);
+            self.sample_profile(now, stream_id);
         }
         self.divide_budget(now);
         self.idle_streams.extend(self.streams.extract_if(.., |_, stream| stream.is_idle()));

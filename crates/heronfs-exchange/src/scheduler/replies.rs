@@ -95,6 +95,7 @@ impl Scheduler {
             transit_time.min(latency),
             is_window_full,
         );
+        self.link_counters.block_count += u64::from(!source.is_local);
         match source.is_local {
             true => self.window.floor.skip_interval(),
             false => self.window.floor.record_block(now, is_window_full),
@@ -104,7 +105,7 @@ impl Scheduler {
         match fetches.find_map(|fetch| fetch.verify_block(block_id, block.data.len(), chunk_hash)) {
             Some(true) => self.accept_block(now, source_id, request, block),
             Some(false) => self.reject_block(source_id, block_id),
-            None => {}
+            None => self.link_counters.duplicate_count += 1,
         }
         self.pending.block_count += 1;
         if self.pending.block_count * REFILLS_PER_WINDOW >= self.window_request_count {
@@ -225,20 +226,22 @@ impl Scheduler {
         (source.verified_at, self.verified_at) = (now, now);
         let create_origin = if source.is_holder() { Origin::Holder } else { Origin::Reader };
         let delivered = DeliveredBlock { block, origin: create_origin(source.target.address) };
-        let mut is_deep = false;
+        let (mut is_deep, mut is_needed) = (false, false);
         for (&stream_id, stream) in &mut self.streams {
             let Some(is_beyond_window) = stream.accept_block(now, block_id, &delivered) else {
                 continue;
             };
             is_deep |= is_beyond_window;
-            if stream.is_long && source.is_holder() {
-                stream.holder_bound.holder_ids.insert(source_id);
+            is_needed = true;
+            if stream.is_long {
+                stream.profiler.record_block(now, source_id, source);
             }
             let length = self.budget.get_batch_length();
             while let Some(batch) = stream.poll_batch(now, length, &mut self.cache) {
                 self.outputs.push_back(Output::Deliver(stream_id, batch));
             }
         }
+        self.link_counters.duplicate_count += u64::from(!is_needed);
         // A deep block enters the cache on its delivery, so that it evicts none that is read sooner.
         if !is_deep {
             self.cache.insert_block(block_id, delivered.block);

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use super::Scheduler;
 use super::budget::MIN_READ_AHEAD_BLOCKS;
 use super::fetch::{Fetch, Piece};
-use super::holder_bound::HolderBound;
 use super::liveness::AwaitedBlock;
+use super::profile::Profiler;
 use crate::block::{Block, BlockId, DeliveredBlock};
 use crate::block_set::BlockSet;
 use crate::cache::BlockCache;
@@ -71,7 +71,7 @@ pub(super) struct Stream {
     /// The time of the latest of them.
     pub received_at: BootTime,
     pub awaited: Option<AwaitedBlock>,
-    pub holder_bound: HolderBound,
+    pub profiler: Profiler,
     /// The blocks that are next in order and wait for their batch to fill.
     batch: Vec<DeliveredBlock>,
     delivered_at: Option<BootTime>,

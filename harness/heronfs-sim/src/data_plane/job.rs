@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use heronfs_exchange::{DeliveredBlock, MAX_READ_AHEAD_BLOCKS, StreamId};
+use heronfs_exchange::{DeliveredBlock, MAX_READ_AHEAD_BLOCKS, ReadProfile, StreamId};
 use heronfs_proto::{BootTime, CHUNKS_PER_SEGMENT};
 
 use super::DataPlane;
@@ -69,6 +69,8 @@ pub struct FinishedRead {
     pub slowdown: f64,
     /// The most blocks that had arrived and were not consumed.
     pub peak_block_count: u64,
+    /// Where the time went.
+    pub profile: ReadProfile,
 }
 
 pub(super) struct Job {
@@ -156,6 +158,7 @@ impl DataPlane {
             });
         }
         let job = reader.jobs.remove(&stream_id).expect("the job was found above");
+        let profile = reader.scheduler.get_profile(self.now, stream_id).unwrap_or_default();
         reader.scheduler.close_stream(stream_id);
         let link_time =
             self.profile.block_time * consumed_count as u32 / self.hosts[host].link_factor;
@@ -166,6 +169,7 @@ impl DataPlane {
             file_index,
             slowdown,
             peak_block_count,
+            profile,
         });
         if !job.request.uses_peer {
             self.stop_reader(id);

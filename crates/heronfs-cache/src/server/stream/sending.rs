@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use heronfs_exchange::{BlockId, BlockStream, DeliveredBlock, Extent, Origin};
+use heronfs_proto::BootTime;
 use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::unix::WriteHalf;
 use tokio::time::timeout;
@@ -38,12 +39,21 @@ impl Sender<'_, '_> {
                 self.send_missing_run(extent).await?;
                 continue;
             }
+            self.wait_until_sendable(|_| true).await?;
+            let started_at = BootTime::now();
             self.wait_until_sendable(|state| !state.prepared_runs.is_empty()).await?;
             let prepared = stream.update_state(|state| state.prepared_runs.pop_front());
             let renewal = stream.renew_run(&extent, prepared.expect("only this loop removes runs"));
             match self.send_heartbeats_during(&stream.fetch, renewal).await? {
-                PreparedRun::Resident(run, _) => self.send_stored_run(extent, run).await?,
-                PreparedRun::Fetched(fetch) => self.send_refetched_run(extent, fetch).await?,
+                PreparedRun::Resident(run, _) => {
+                    let block_count = extent.blocks.len() as u64;
+                    stream.fetch.record_cached_blocks(block_count, BootTime::now() - started_at);
+                    self.send_stored_run(extent, run).await?;
+                }
+                PreparedRun::Fetched(fetch) => {
+                    self.send_refetched_run(extent, fetch).await?;
+                    stream.fetch.record_cached_blocks(0, BootTime::now() - started_at);
+                }
             }
         }
     }
