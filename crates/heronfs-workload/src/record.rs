@@ -84,6 +84,9 @@ pub struct Operation {
     /// The seconds until the first byte of a read.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub first_byte: Option<f64>,
+    /// The seconds until each tenth of a large file had been read.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub progress: Vec<f64>,
     /// The bytes of a read by source.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sources: Option<SourceBytes>,

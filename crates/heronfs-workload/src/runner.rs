@@ -19,6 +19,8 @@ const PIPE_BYTES: usize = 1 << 20;
 const BUFFER_BYTES: usize = 256 << 10;
 /// A first word that gives a larger generation belongs to other content.
 const MAX_GENERATION: u64 = 1 << 44;
+/// The read of a shorter file records no progress.
+const MIN_PROGRESS_BYTES: u64 = 64 << 20;
 /// An error message is cut to this length in the record.
 const MAX_MESSAGE_CHARACTERS: usize = 160;
 
@@ -31,7 +33,7 @@ pub struct CommandRunner {
     pub environment: Vec<(OsString, OsString)>,
     /// The address of this host's peers. With it, reads record their sources.
     pub host_address: Option<IpAddr>,
-    /// A mount of the cluster. With it, files are written there instead of by `put`.
+    /// A mount of the cluster. With it, files are read and written there.
     pub mount_point: Option<PathBuf>,
 }
 
@@ -71,6 +73,9 @@ impl CommandRunner {
 
     /// Runs `heronfs cat`, identifies the generation from the first bytes and checks every byte.
     pub fn read_file(&self, file: &DataFile) -> io::Result<Operation> {
+        if let Some(mount_point) = &self.mount_point {
+            return Ok(read_through_mount(mount_point, file));
+        }
         let stopwatch = Stopwatch::start();
         let mut command = self.build_command(&["cat", &file.path]);
         if self.host_address.is_some() {
@@ -80,24 +85,11 @@ impl CommandRunner {
         let stdout = child.stdout.take().expect("standard output is piped");
         enlarge_pipe(&stdout);
         let (check, output) = run_with_child(child, || check_stream(stdout, file, &stopwatch))?;
-        let (check, length) = (check?, file.content.length);
-        let outcome = match (check.mismatch_offset, classify_exit(&output)) {
-            (Some(offset), _) => Outcome::Wrong(format!("wrong bytes after offset {offset}")),
-            (None, Outcome::Ok) if check.byte_count != length => {
-                Outcome::Wrong(format!("{} of {length} bytes with exit code 0", check.byte_count))
-            }
-            (None, outcome) => outcome,
-        };
-        let StreamCheck { generation, first_byte, .. } = check;
+        let operation = check?.finish(file, &stopwatch, classify_exit(&output));
         let stderr = String::from_utf8_lossy(&output.stderr);
         let sources =
             self.host_address.map(|address| SourceBytes::parse_statistics(&stderr, address));
-        Ok(Operation {
-            generation,
-            first_byte,
-            sources,
-            ..stopwatch.finish(&file.path, length, outcome)
-        })
+        Ok(Operation { sources, ..operation })
     }
 
     /// Pipes the content of `file` into `heronfs put`. Returns the entry too if it was stored.
@@ -146,6 +138,17 @@ impl CommandRunner {
             io::Error::new(error.kind(), format!("cannot run {}: {error}", self.program.display()))
         })
     }
+}
+
+fn read_through_mount(mount_point: &Path, file: &DataFile) -> Operation {
+    let stopwatch = Stopwatch::start();
+    let path = mount_point.join(file.path.trim_start_matches('/'));
+    let outcome = match File::open(path).and_then(|input| check_stream(input, file, &stopwatch)) {
+        Ok(check) => return check.finish(file, &stopwatch, Outcome::Ok),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Outcome::NotFound,
+        Err(error) => Outcome::Failed(error.to_string()),
+    };
+    stopwatch.finish(&file.path, file.content.length, outcome)
 }
 
 /// Writes `file` below `mount_point`. The return of `fsync` is its acknowledgement.
@@ -200,6 +203,24 @@ struct StreamCheck {
     first_byte: Option<f64>,
     generation: Option<u64>,
     mismatch_offset: Option<u64>,
+    progress: Vec<f64>,
+}
+
+impl StreamCheck {
+    /// Describes the read of `file`, whose program or system calls reported `outcome`.
+    fn finish(self, file: &DataFile, stopwatch: &Stopwatch, outcome: Outcome) -> Operation {
+        let Self { byte_count, first_byte, generation, mismatch_offset, progress } = self;
+        let length = file.content.length;
+        let outcome = match (mismatch_offset, outcome) {
+            (Some(offset), _) => Outcome::Wrong(format!("wrong bytes after offset {offset}")),
+            (None, Outcome::Ok) if byte_count != length => {
+                Outcome::Wrong(format!("{byte_count} of {length} bytes without an error"))
+            }
+            (None, outcome) => outcome,
+        };
+        let operation = stopwatch.finish(&file.path, length, outcome);
+        Operation { generation, first_byte, progress, ..operation }
+    }
 }
 
 fn check_stream(
@@ -229,6 +250,10 @@ fn check_stream(
             check.mismatch_offset.get_or_insert(check.byte_count);
         }
         check.byte_count += length as u64;
+        let tenth_count = (10 * check.byte_count / content.length).min(10) as usize;
+        if content.length >= MIN_PROGRESS_BYTES && tenth_count > check.progress.len() {
+            check.progress.resize(tenth_count, stopwatch.get_elapsed_seconds());
+        }
     }
 }
 

@@ -120,7 +120,7 @@ pub struct ClientArguments {
     /// Address of this host's peers; with it, each read records its bytes by source
     #[arg(long, env = "BENCH_HOST_ADDRESS", value_name = "IP")]
     host_address: Option<IpAddr>,
-    /// Write and fsync files through this mount of the cluster, instead of with `put`
+    /// Read, write and fsync files through this mount of the cluster, instead of with `cat` and `put`
     #[arg(long, value_name = "DIR")]
     mount_point: Option<PathBuf>,
 }

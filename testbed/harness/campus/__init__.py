@@ -1,0 +1,1 @@
+"""A heronfs workload whose hosts are spread over many machines."""
