@@ -1,17 +1,19 @@
 //! Many small writes at once: concurrent uploads, and commits that share a log entry.
 
+use std::io;
+
 use bytes::Bytes;
 use futures::channel::mpsc;
 use futures::{FutureExt, Stream, StreamExt, stream};
 use heronfs_net::ControlPool;
 use heronfs_proto::codec::measure_encoded_size;
-use heronfs_proto::index::{Entry, MAX_BATCH_LENGTH, MAX_REQUEST_BYTES, Mutation};
+use heronfs_proto::index::{Entry, MAX_BATCH_LENGTH, MAX_REQUEST_BYTES, Mutation, UnixTime};
 use heronfs_proto::path::RemotePath;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::chunk_sender::join_task;
 use super::commit::extract_entry;
-use super::{StoredContent, TreePath};
+use super::{StoredContent, TreePath, read_attributes};
 use crate::{Client, Error, Result, WriteOptions};
 
 /// The bound on concurrent uploads.
@@ -27,6 +29,8 @@ pub enum PutSource {
     /// A file with the content of this regular local file, and by default with the permissions
     /// and the modification time that it has while it is read.
     File(TreePath),
+    /// Like `File`, but the write fails unless the file still has this size and modification time.
+    UnchangedFile(TreePath, u64, UnixTime),
     /// A file with this content.
     Bytes(Bytes),
     /// A directory.
@@ -93,17 +97,9 @@ impl Client {
     async fn prepare_item(self, item: PutItem) -> Result<PreparedItem> {
         let PutItem { path, source, mut options } = item;
         let content = match &source {
-            PutSource::File(local) => {
-                let local_path = &local.relative_path;
-                let wrap_error =
-                    |cause| Error::from_io(format!("cannot open {local_path:?}"), cause);
-                let file = local.open_regular_file().map_err(wrap_error)?;
-                self.store_file(&path.volume, file).await.map_err(|error| match error {
-                    Error::Io { cause, .. } => {
-                        Error::Io { context: format!("cannot read {local_path:?}"), cause }
-                    }
-                    error => error,
-                })?
+            PutSource::File(local) => self.store_tree_file(&path, local, None).await?,
+            PutSource::UnchangedFile(local, size, modified) => {
+                self.store_tree_file(&path, local, Some((*size, *modified))).await?
             }
             PutSource::Bytes(data) => {
                 let mut upload = self.start_upload_with_length(&path.volume, data.len() as u64);
@@ -118,13 +114,45 @@ impl Client {
         let (destination, attributes) =
             (options.build_destination(&path), options.attributes.clone());
         let mutation = match source {
-            PutSource::File(_) | PutSource::Bytes(_) => content.build_commit(&path, options),
+            PutSource::File(_) | PutSource::UnchangedFile(..) | PutSource::Bytes(_) => {
+                content.build_commit(&path, options)
+            }
             PutSource::Directory => Mutation::CreateDirectory { destination, attributes },
             PutSource::Symlink(target) => {
                 Mutation::CreateSymlink { destination, target, attributes }
             }
         };
         Ok(PreparedItem { path, mutation, content })
+    }
+
+    /// Stores `local`, unless its size and modification time differ from `expected`.
+    async fn store_tree_file(
+        &self,
+        path: &RemotePath,
+        local: &TreePath,
+        expected: Option<(u64, UnixTime)>,
+    ) -> Result<StoredContent> {
+        let local_path = &local.relative_path;
+        let wrap_error = |cause| Error::from_io(format!("cannot open {local_path:?}"), cause);
+        let require_unchanged = |size, modified| match expected {
+            Some(expected) if (size, modified) != (expected.0, Some(expected.1)) => {
+                Err(wrap_error(io::Error::other("it has changed; nothing was stored")))
+            }
+            _ => Ok(()),
+        };
+        let file = local.open_regular_file().map_err(wrap_error)?;
+        if expected.is_some() {
+            let metadata = file.metadata().map_err(wrap_error)?;
+            require_unchanged(metadata.len(), read_attributes(&metadata).modified)?;
+        }
+        let content = self.store_file(&path.volume, file).await.map_err(|error| match error {
+            Error::Io { cause, .. } => {
+                Error::Io { context: format!("cannot read {local_path:?}"), cause }
+            }
+            error => error,
+        })?;
+        require_unchanged(content.length(), content.file_attributes.modified)?;
+        Ok(content)
     }
 
     async fn commit_items(

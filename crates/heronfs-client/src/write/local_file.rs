@@ -19,6 +19,8 @@ use rustix::fs::{Mode, OFlags, fstatfs, openat};
 /// The mode bits that are transferred. Set-user-ID and set-group-ID would change their meaning.
 pub const PERMISSION_BITS: u32 = 0o777;
 
+const ZFS_SUPER_MAGIC: u32 = 0x2fc1_2fc1;
+
 /// An ext4 with 128-byte inodes stores whole seconds, of a clock that lags by up to a timer tick.
 const MAX_TIMESTAMP_TICK_SECONDS: i64 = 1;
 
@@ -62,6 +64,25 @@ impl TreePath {
         };
         let is_regular = file.metadata()?.is_file();
         is_regular.then_some(file).ok_or_else(|| io::Error::other("it is not a regular file"))
+    }
+
+    /// Returns whether a process is known to have the file open for writing. The kernel tells that
+    /// only to the file's owner. A network file system refuses leases for other causes too.
+    pub fn is_open_for_writing(&self) -> bool {
+        let local_types = [
+            libc::EXT4_SUPER_MAGIC,
+            libc::XFS_SUPER_MAGIC,
+            libc::BTRFS_SUPER_MAGIC,
+            libc::F2FS_SUPER_MAGIC,
+            libc::OVERLAYFS_SUPER_MAGIC,
+            libc::TMPFS_MAGIC,
+            ZFS_SUPER_MAGIC as _,
+        ];
+        self.open_regular_file().is_ok_and(|file| {
+            fstatfs(&file).is_ok_and(|status| local_types.contains(&(status.f_type as _)))
+                && !probe_read_lease(&file)
+                && io::Error::last_os_error().kind() == io::ErrorKind::WouldBlock
+        })
     }
 }
 
