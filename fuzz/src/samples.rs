@@ -33,7 +33,7 @@ fn build_content(sequence: u64) -> Content {
         hashes: vec![Hash([1; 32])],
     };
     Content {
-        blobs: vec![BlobManifest { chunk_hashes, length: 100, striping: Default::default() }],
+        blobs: vec![BlobManifest { chunk_hashes, length: 100, striping: Default::default(), key: None }],
         etag: Some("e".into()),
         ..Content::default()
     }

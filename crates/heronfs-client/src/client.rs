@@ -204,7 +204,11 @@ impl Client {
     ) -> Result<Reply> {
         let call =
             IndexCall::new(BootTime::now(), self.router(), group.into(), request, self.timeout);
-        Ok(self.create_call_driver().run_procedure(call).await?.result?)
+        let response = self.create_call_driver().run_procedure(call).await?;
+        if let Some(level) = response.feature_level {
+            self.network().raise_feature_level(level.min(heronfs_proto::FeatureLevel::MAX));
+        }
+        Ok(response.result?)
     }
 
     /// Performs a linearizable read of `group`.

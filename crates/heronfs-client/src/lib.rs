@@ -57,6 +57,7 @@
 mod admin;
 mod client;
 mod config;
+mod encryption;
 mod error;
 mod free_space;
 mod leases;

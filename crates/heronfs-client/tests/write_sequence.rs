@@ -38,7 +38,12 @@ fn build_allocation(requested_at: BootTime) -> Allocation {
 }
 
 fn reply_from_index(result: Result<Reply, IndexError>) -> CallResult {
-    Some(Ok(Response::Index(IndexResponse { sequence: 5, result, epochs: None })))
+    Some(Ok(Response::Index(IndexResponse {
+        sequence: 5,
+        result,
+        epochs: None,
+        feature_level: None,
+    })))
 }
 
 /// Peers 0 to 2 are voters. Peers 10 to 15 are the placement, and 20 and 21 hold repaired copies.
@@ -153,7 +158,7 @@ fn stalled_commit_is_acknowledged_only_if_3_peers_confirm_again() {
 #[test]
 fn stalled_batch_with_a_failed_mutation_confirms_the_chunks_of_the_others_again() {
     let blob_ids = [BLOB_ID, BlobId { sequence: 2, ..BLOB_ID }];
-    let blobs = vec![BlobExtent { blob_id: BLOB_ID, length: 1, striping: Default::default() }];
+    let blobs = vec![BlobExtent::new(BLOB_ID, 1)];
     let entry = Entry { size: 1, blobs, ..Entry::new(VersionId(1), EntryKind::File, UnixTime(0)) };
     let run_batch = |lost_id: BlobId| {
         let (mut driver, mut is_sent) = (ScriptedDriver::default(), false);

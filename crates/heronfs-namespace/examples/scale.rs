@@ -57,8 +57,12 @@ impl Volume {
         let commits = blob_ids.into_iter().map(|blob_id| {
             let chunk_hashes =
                 ChunkHashes { blob_id, first_chunk_index: 0, hashes: vec![Hash([1; 32])] };
-            let blobs =
-                vec![BlobManifest { chunk_hashes, length: 4096, striping: Default::default() }];
+            let blobs = vec![BlobManifest {
+                chunk_hashes,
+                length: 4096,
+                striping: Default::default(),
+                key: None,
+            }];
             Ok(Mutation::Commit {
                 destination: build_file_path(blob_id.sequence)?.into(),
                 content: Content { blobs, blake3: Some(Hash([2; 32])), ..Content::default() },

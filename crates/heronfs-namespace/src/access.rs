@@ -3,7 +3,7 @@
 use heronfs_proto::index::{
     IndexError, IndexRequest, IndexResponse, MAX_GRANTS, Mutation, Query, Reply, VolumeInfo,
 };
-use heronfs_proto::{Access, GrantRemoval, Identity, Role};
+use heronfs_proto::{Access, FeatureLevel, GrantRemoval, Identity, Role};
 
 use crate::Genesis;
 use crate::enrollment::{authorize_enrollment_mutation, authorize_enrollment_query};
@@ -158,7 +158,9 @@ impl<T: Table> State<T> {
             Ok(_) => {}
             Err(error) => self.hide_volume(identity, error)?,
         }
-        Ok(IndexResponse { sequence: self.header.sequence, result, epochs: None })
+        let feature_level = Some(self.header.min_rules.get_level());
+        let feature_level = feature_level.filter(|level| *level >= FeatureLevel::LEVEL_3);
+        Ok(IndexResponse { sequence: self.header.sequence, result, epochs: None, feature_level })
     }
 
     /// Replaces `error` if it would tell a user without a grant the name of a volume, or that one

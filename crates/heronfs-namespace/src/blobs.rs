@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use heronfs_proto::index::{
-    BlobExtent, BlobManifest, BlobStatus, ChunkHashes, Content, Entry, IndexError,
+    BlobExtent, BlobKey, BlobManifest, BlobStatus, ChunkHashes, Content, Entry, IndexError,
     MAX_BLOBS_PER_VERSION, MAX_HASH_COUNT, MAX_PENDING_UPLOADS, Reply, UPLOAD_TIMEOUT,
     UploadRequest,
 };
@@ -31,11 +31,20 @@ impl<T: Table> State<T> {
     /// Returns the length and the reference count of a blob that a version or a part refers to.
     pub fn get_live_blob(&self, blob_id: BlobId) -> Result<(u64, u64), StorageError> {
         match self.get_required(&keys::blob(blob_id))? {
-            BlobRecord::Live { length, reference_count } => Ok((length, reference_count)),
+            BlobRecord::Live { length, reference_count, .. } => Ok((length, reference_count)),
             BlobRecord::Pending(_) => {
                 Err(StorageError::Inconsistent("a version refers to a pending blob"))
             }
         }
+    }
+
+    /// Returns the key of each of the live `blobs` that is encrypted.
+    pub fn list_blob_keys(&self, blobs: &[BlobExtent]) -> Result<Vec<BlobKey>, StorageError> {
+        let get_key = |blob: &BlobExtent| match self.get_required(&keys::blob(blob.blob_id))? {
+            BlobRecord::Live { key: Some(key), .. } => Ok(key),
+            _ => Err(StorageError::Inconsistent("an encrypted blob has no key")),
+        };
+        blobs.iter().filter(|blob| blob.is_encrypted).map(get_key).collect()
     }
 
     fn find_pending_blob(&self, owner: PeerId, blob_id: BlobId) -> Result<Option<PendingBlob>> {
@@ -250,7 +259,7 @@ impl WritableState<'_> {
             MAX_BLOBS_PER_VERSION as u64,
         )?;
         let mut extents = Vec::new();
-        for &BlobManifest { ref chunk_hashes, length, ref striping } in &content.blobs {
+        for &BlobManifest { ref chunk_hashes, length, ref striping, ref key } in &content.blobs {
             let blob_id = chunk_hashes.blob_id;
             let pending = self.store_chunk_hashes(owner, chunk_hashes)?;
             let is_complete =
@@ -268,10 +277,12 @@ impl WritableState<'_> {
                 self.destroy_blob(blob_id)?;
                 continue;
             }
-            self.put(keys::blob(blob_id), &BlobRecord::Live { length, reference_count: 1 })?;
+            let record = BlobRecord::Live { length, reference_count: 1, key: key.clone() };
+            self.put(keys::blob(blob_id), &record)?;
             self.header.usage.stored_bytes += length;
             self.release_quota_reservation(blob_id, length)?;
-            extents.push(BlobExtent { blob_id, length, striping: striping.clone() });
+            let (striping, is_encrypted) = (striping.clone(), key.is_some());
+            extents.push(BlobExtent { striping, is_encrypted, ..BlobExtent::new(blob_id, length) });
         }
         Ok(extents)
     }
@@ -289,8 +300,15 @@ impl WritableState<'_> {
     pub fn add_blob_reference(&mut self, blob_id: BlobId) -> Result<()> {
         let (length, count) = self.get_live_blob(blob_id)?;
         self.record_reference_change(blob_id, length, count, count + 1)?;
-        Ok(self
-            .put(keys::blob(blob_id), &BlobRecord::Live { length, reference_count: count + 1 })?)
+        self.set_reference_count(blob_id, count + 1)
+    }
+
+    fn set_reference_count(&mut self, blob_id: BlobId, count: u64) -> Result<()> {
+        let mut record = self.get_required(&keys::blob(blob_id))?;
+        if let BlobRecord::Live { reference_count, .. } = &mut record {
+            *reference_count = count;
+        }
+        Ok(self.put(keys::blob(blob_id), &record)?)
     }
 
     pub fn release_blob_reference(&mut self, blob_id: BlobId) -> Result<()> {
@@ -299,8 +317,7 @@ impl WritableState<'_> {
             // Earlier capabilities may permit blocks that no version uses now, so they must expire.
             self.header.sequence += u64::from(self.rules > ReplayRules::FORMAT_2);
             self.record_reference_change(blob_id, length, count, count - 1)?;
-            let record = BlobRecord::Live { length, reference_count: count - 1 };
-            return Ok(self.put(keys::blob(blob_id), &record)?);
+            return self.set_reference_count(blob_id, count - 1);
         }
         self.header.usage.stored_bytes -= length;
         self.destroy_blob(blob_id)

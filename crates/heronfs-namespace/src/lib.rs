@@ -135,7 +135,12 @@ impl Namespace {
         state.save_header()?;
         let response = match command.get_request() {
             Some((identity, _)) => state.build_response(identity, result)?,
-            None => IndexResponse { sequence: state.header.sequence, result, epochs: None },
+            None => IndexResponse {
+                sequence: state.header.sequence,
+                result,
+                epochs: None,
+                feature_level: None,
+            },
         };
         Ok((response, state.list_grant_removals(grants)?))
     }

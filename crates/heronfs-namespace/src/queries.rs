@@ -205,6 +205,7 @@ impl<T: Table> State<T> {
         }
         let status = get_version_status(&node);
         let capability = self.draft_capability(&node.entry)?;
-        Ok(Opened { entry: node.entry, status, chunk_hashes, capability })
+        let blob_keys = self.list_blob_keys(&node.entry.blobs)?;
+        Ok(Opened { entry: node.entry, status, chunk_hashes, capability, blob_keys })
     }
 }

@@ -6,8 +6,8 @@ use std::time::Duration;
 use heronfs_proto::PeerId;
 use heronfs_proto::codec::Since;
 use heronfs_proto::index::{
-    Attributes, BlobExtent, DEFAULT_RETENTION, Entry, MultipartUpload, Part, Retirement, UnixTime,
-    Usage, VersionId,
+    Attributes, BlobExtent, BlobKey, DEFAULT_RETENTION, Entry, MultipartUpload, Part, Retirement,
+    UnixTime, Usage, VersionId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -144,7 +144,13 @@ pub(crate) struct HoldRecord {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum BlobRecord {
     Pending(PendingBlob),
-    Live { length: u64, reference_count: u64 },
+    Live {
+        length: u64,
+        reference_count: u64,
+        /// The only stored copy of the key, so that it is discarded with the last reference.
+        #[serde(default, with = "Since::<3>")]
+        key: Option<BlobKey>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

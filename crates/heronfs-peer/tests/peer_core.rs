@@ -119,6 +119,7 @@ impl Cluster {
                         sequence: 1,
                         result: Ok(Reply::Done),
                         epochs: None,
+                        feature_level: None,
                     }),
                     _ => self.call_peer(target.address.port().into(), Role::Peer, request),
                 };

@@ -1,6 +1,7 @@
 //! Requests to an index group and their results.
 
 mod batch;
+mod blob_key;
 mod entry;
 mod error;
 mod history;
@@ -14,6 +15,7 @@ mod query;
 mod slice;
 mod striping;
 
+pub use blob_key::*;
 pub use entry::*;
 pub use error::*;
 pub use history::*;
@@ -165,11 +167,14 @@ pub struct IndexResponse {
     /// If [`Query::can_delete_data`] and a recovery was ever forced, the epochs of the state.
     #[serde(default)]
     pub epochs: Option<Box<crate::Epochs>>,
+    /// The feature level of the group's log, from level 3. A writer must encrypt if it has one.
+    #[serde(default)]
+    pub feature_level: Option<crate::FeatureLevel>,
 }
 
 impl From<IndexError> for IndexResponse {
     fn from(error: IndexError) -> Self {
-        Self { sequence: 0, result: Err(error), epochs: None }
+        Self { sequence: 0, result: Err(error), epochs: None, feature_level: None }
     }
 }
 

@@ -105,6 +105,7 @@ impl RingModel {
                 sequence: 1,
                 result: Ok(Reply::Done),
                 epochs: None,
+                feature_level: None,
             }),
         };
         Some(Ok(response))

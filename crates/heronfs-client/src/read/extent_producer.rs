@@ -4,13 +4,15 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use heronfs_cache::CachedStream;
 use heronfs_exchange::{Extent, Locator};
-use heronfs_proto::index::BlobExtent;
+use heronfs_proto::index::{BlobExtent, BlobKey};
 use heronfs_proto::{BLOCK_BYTES, ChunkId};
 
 use super::file::PinnedVersion;
+use crate::encryption::decrypt_block;
 use crate::{Client, Result};
 
 const BLOCK_LENGTH: u64 = BLOCK_BYTES as u64;
@@ -26,8 +28,9 @@ const MAX_PUSHED_CHUNKS: usize = 2048;
 struct PushedExtent {
     /// The offset in the file of the next byte.
     position: u64,
-    /// The bytes at the start of the next block that precede the range.
-    skipped_bytes: u64,
+    /// Its offset in the stored order of the blob.
+    stored_offset: u64,
+    key: Option<BlobKey>,
     remaining_bytes: u64,
     is_chunk: bool,
 }
@@ -115,12 +118,21 @@ impl ExtentProducer {
         }
     }
 
+    /// Consumes the next block, which is `block`, and returns the plaintext of its part in the range.
+    pub fn deliver_block(&mut self, block: &Bytes) -> Bytes {
+        let extent = self.pushed.front().expect("the block was pushed");
+        let (key, block_index) = (extent.key.clone(), extent.stored_offset / BLOCK_LENGTH);
+        let range = self.consume_block().expect("the block was pushed");
+        decrypt_block(key.as_ref(), block_index, block, range)
+    }
+
     /// Consumes the next block and returns the part of it that is in the range, or `None` if no
     /// block is pushed.
     pub fn consume_block(&mut self) -> Option<Range<usize>> {
         let extent = self.pushed.front_mut()?;
-        let start = std::mem::take(&mut extent.skipped_bytes);
+        let start = extent.stored_offset % BLOCK_LENGTH;
         let length = extent.remaining_bytes.min(BLOCK_LENGTH - start);
+        extent.stored_offset += length;
         extent.remaining_bytes -= length;
         extent.position += length;
         if extent.remaining_bytes == 0 {
@@ -142,6 +154,7 @@ impl ExtentProducer {
         let chunks = (start / chunk_size.bytes()) as u32..chunk_size.count_chunks(end);
         let blocks = (start / BLOCK_LENGTH) as u32..end.div_ceil(BLOCK_LENGTH) as u32;
         let segment_id = ChunkId { blob_id, index: chunks.start }.get_part_id();
+        let key = self.version.get_blob_key(slice.blob_index)?.cloned();
         let chunk_hashes = self.version.get_chunk_hashes(blob_id, chunks).await?;
 
         let position = self.unpushed[0].start;
@@ -153,7 +166,8 @@ impl ExtentProducer {
         self.pushed.push_back(PushedExtent {
             is_chunk,
             position,
-            skipped_bytes: start % BLOCK_LENGTH,
+            stored_offset: start,
+            key,
             remaining_bytes: end - start,
         });
         self.blocks.push_extent(Extent {

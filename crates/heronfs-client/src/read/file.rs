@@ -5,9 +5,11 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
+use heronfs_proto::hash_tree::{hash_block, merge_hashes};
 use heronfs_proto::index::{
-    ChunkHashes, Consistency, Entry, IndexRequest, Layout, Opened, Query, Reply, VersionStatus,
+    BlobKey, ChunkHashes, Consistency, Entry, IndexRequest, Layout, Opened, Query, Reply,
+    VersionStatus,
 };
 use heronfs_proto::path::RemotePath;
 use heronfs_proto::{BLOCK_BYTES, BlobId, BootTime, CHUNKS_PER_SEGMENT, Capability, Hash};
@@ -17,6 +19,7 @@ use super::ReadStream;
 use super::node::VersionHold;
 use super::read_ahead::ReadAhead;
 use super::run_stream::RunRead;
+use crate::encryption::{decrypt_block, encrypt_block};
 use crate::error::expect_reply;
 use crate::{Client, Error, LEASE_DURATION, Lease, Result};
 
@@ -44,6 +47,8 @@ pub(super) struct PinnedVersion {
     pub path: RemotePath,
     pub entry: Entry,
     pub layout: Layout,
+    /// For each blob of `entry`.
+    blob_keys: Vec<Option<BlobKey>>,
     state: Mutex<VersionState>,
     /// Held during a renewal, so that concurrent reads send one.
     renewal: Arc<tokio::sync::Mutex<()>>,
@@ -69,7 +74,11 @@ impl File {
         opened: Opened,
         requested_at: BootTime,
     ) -> Self {
-        let Opened { entry, status, chunk_hashes, capability } = opened;
+        let Opened { entry, status, chunk_hashes, capability, blob_keys } = opened;
+        let mut blob_keys = blob_keys.into_iter();
+        let blob_keys =
+            entry.blobs.iter().map(|blob| blob.is_encrypted.then(|| blob_keys.next())?);
+        let blob_keys = blob_keys.collect();
         let pages = chunk_hashes.into_iter();
         let state = VersionState {
             lease: Lease::new(requested_at, status),
@@ -84,7 +93,7 @@ impl File {
         };
         let layout = Layout::from_entry(&entry);
         let (state, renewal) = (Mutex::new(state), Arc::default());
-        let version = PinnedVersion { client, path, entry, layout, state, renewal };
+        let version = PinnedVersion { client, path, entry, layout, blob_keys, state, renewal };
         Self {
             version: Arc::new(version),
             read_ahead: Arc::default(),
@@ -209,12 +218,40 @@ impl File {
         }
     }
 
+    /// Returns the hash that the index has for the stored chunk `chunk_index` of the blob at
+    /// `blob_index` in [`Entry::blobs`], if `content` is its plaintext. This blocks.
+    pub fn hash_stored_chunk(
+        &self,
+        blob_index: usize,
+        chunk_index: u32,
+        mut content: Vec<u8>,
+    ) -> Result<Hash> {
+        let key = self.version.get_blob_key(blob_index)?;
+        let offset = self.version.client.parameters().chunk_size.get_chunk_offset(chunk_index);
+        let blocks = content.chunks_mut(BLOCK_BYTES).zip(offset / BLOCK_BYTES as u64..);
+        let hashes = blocks.map(|(block, block_index)| {
+            key.inspect(|key| encrypt_block(key, block_index, block));
+            hash_block(block_index, block)
+        });
+        Ok(merge_hashes(&Vec::from_iter(hashes)))
+    }
+
     pub(super) fn pinned_version(&self) -> &Arc<PinnedVersion> {
         &self.version
     }
 }
 
 impl PinnedVersion {
+    /// Returns `None` if the blob at `blob_index` is plaintext.
+    pub fn get_blob_key(&self, blob_index: usize) -> Result<Option<&BlobKey>> {
+        match (&self.blob_keys[blob_index], &self.entry.blobs[blob_index]) {
+            (None, blob) if blob.is_encrypted => {
+                Err(Error::UnexpectedReply(format!("no key for blob {}", blob.blob_id)))
+            }
+            (key, _) => Ok(key.as_ref()),
+        }
+    }
+
     pub fn get_capability(&self) -> Capability {
         self.state.lock().capability.clone()
     }
@@ -312,16 +349,24 @@ impl PinnedVersion {
     /// Returns the bytes of `range` if the cache has all its blocks.
     pub fn get_cached_pieces(&self, range: Range<u64>) -> Option<Vec<Bytes>> {
         const BLOCK_LENGTH: u64 = BLOCK_BYTES as u64;
-        let mut pieces = Vec::new();
+        let mut cached = Vec::new();
         let chunk_size = self.client.parameters().chunk_size;
         for (_, slice) in self.layout.iter_stored_slices(chunk_size, range) {
             let Range { start, end } = slice.get_byte_range();
             let indexes = (start / BLOCK_LENGTH) as u32..end.div_ceil(BLOCK_LENGTH) as u32;
             let blob_id = self.entry.blobs[slice.blob_index].blob_id;
-            let mut blocks = self.client.exchange().get_cached_blocks(blob_id, indexes)?;
-            blocks.last_mut()?.truncate(((end - 1) % BLOCK_LENGTH + 1) as usize);
-            blocks.first_mut()?.advance((start % BLOCK_LENGTH) as usize);
-            pieces.append(&mut blocks);
+            cached.push((slice, self.client.exchange().get_cached_blocks(blob_id, indexes)?));
+        }
+        let mut pieces = Vec::new();
+        for (slice, blocks) in cached {
+            let (key, Range { start, end }) =
+                (self.get_blob_key(slice.blob_index).ok()?, slice.get_byte_range());
+            pieces.extend(blocks.iter().zip(start / BLOCK_LENGTH..).map(|(block, block_index)| {
+                let offset = block_index * BLOCK_LENGTH;
+                let range = start.saturating_sub(offset) as usize
+                    ..(end - offset).min(BLOCK_LENGTH) as usize;
+                decrypt_block(key, block_index, block, range)
+            }));
         }
         Some(pieces)
     }

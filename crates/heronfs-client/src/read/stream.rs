@@ -103,8 +103,7 @@ impl ReadStream {
             match timeout_at(step_end, self.producer.blocks.receive_event()).await {
                 Ok(Some(StreamEvent::Blocks(blocks))) => {
                     for delivered in blocks {
-                        let range = self.producer.consume_block().expect("the block was pushed");
-                        self.ready.push_back(delivered.block.data.slice(range));
+                        self.ready.push_back(self.producer.deliver_block(&delivered.block.data));
                     }
                 }
                 Ok(Some(StreamEvent::Denied(cause))) => denial = Some(cause),
@@ -168,11 +167,8 @@ mod tests {
     use super::*;
     use crate::{Client, ClientConfig};
 
-    const BLOB: BlobExtent = BlobExtent {
-        blob_id: BlobId { volume_id: VolumeId(1), epoch: 0, sequence: 1 },
-        length: 100,
-        striping: heronfs_proto::index::Striping::NONE,
-    };
+    const BLOB: BlobExtent =
+        BlobExtent::new(BlobId { volume_id: VolumeId(1), epoch: 0, sequence: 1 }, 100);
 
     /// Opens a version that consists of the whole blob, or of 80 of its bytes from `offset`.
     fn open_version(client: &Client, offset: Option<u64>, status: VersionStatus) -> File {
@@ -189,7 +185,13 @@ mod tests {
         let hashes = vec![heronfs_proto::hash_tree::hash_content(&[])];
         let chunk_hashes =
             vec![ChunkHashes { blob_id: BLOB.blob_id, first_chunk_index: 0, hashes }];
-        let opened = Opened { entry, status, chunk_hashes, capability: Default::default() };
+        let opened = Opened {
+            entry,
+            status,
+            chunk_hashes,
+            capability: Default::default(),
+            blob_keys: Vec::new(),
+        };
         File::new(client.clone(), "/data/file".parse().unwrap(), opened, BootTime::now())
     }
 

@@ -122,7 +122,12 @@ impl BlobUpload {
             allocation,
             timeout,
             calls: CallSet::new(router),
-            manifest: BlobManifest { chunk_hashes, length: 0, striping: Striping::default() },
+            manifest: BlobManifest {
+                chunk_hashes,
+                length: 0,
+                striping: Striping::default(),
+                key: None,
+            },
             later_hashes: BTreeMap::new(),
             chunk_count: 0,
             is_input_complete: false,

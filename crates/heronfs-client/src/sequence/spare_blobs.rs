@@ -52,11 +52,6 @@ impl VolumeSpares {
         std::mem::take(self).allocations
     }
 
-    /// Returns whether the next refill follows another, so that the client writes a run of files.
-    pub fn is_in_run(&self) -> bool {
-        self.refill_count > 0
-    }
-
     /// Returns the request for more blobs, whose nonce is from `random`.
     pub fn begin_refill(&mut self, is_packed: bool, random: &mut impl RngExt) -> IndexRequest {
         let factor = if is_packed { PACK_REFILL_FACTOR } else { 2 };

@@ -71,11 +71,6 @@ impl Client {
         if let Some(allocation) = spares.take_allocation(BootTime::now()) {
             return Ok(Some(allocation));
         }
-        if is_small && !is_packed && spares.is_in_run() {
-            // No write waits for the root index, which has the feature level.
-            let client = self.clone();
-            tokio::spawn(async move { client.can_record_intent().await });
-        }
         // The wait for the lock counts, so writes behind a failing refill all end on time.
         let client =
             self.with_timeout(self.timeout().saturating_sub(BootTime::now() - waiting_since));

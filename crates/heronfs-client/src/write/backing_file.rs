@@ -6,10 +6,11 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use heronfs_proto::BLOCK_BYTES;
 use heronfs_transfer::PooledBuffer;
 use parking_lot::Mutex;
+
+use super::chunk_buffer::ChunkBuffer;
 
 /// A file that has the start of an upload's content, each byte at its own offset. It saves the upload
 /// a second copy in temporary files; see [`crate::Upload::with_backing_file`]. Clones share their state.
@@ -72,7 +73,7 @@ impl BackingFile {
 
 impl BackedChunk {
     /// Reads the chunk into `buffer`. This blocks. It fails if a block that is not discarded differs.
-    pub fn read_data(self, mut buffer: PooledBuffer) -> io::Result<Bytes> {
+    pub fn read_data(self, mut buffer: PooledBuffer) -> io::Result<ChunkBuffer> {
         let BackingFile { file, state } = &self.backing_file;
         buffer.bytes.resize(self.length, 0);
         let mut read_bytes = 0;
@@ -91,7 +92,7 @@ impl BackedChunk {
                 return Err(io::Error::other(format!("block {index} has changed")));
             }
         }
-        Ok(buffer.into())
+        Ok(ChunkBuffer::Pooled(buffer))
     }
 }
 
@@ -111,11 +112,11 @@ mod tests {
             let chunk = backing_file.clone().describe_chunk(block_length, &data);
             chunk.read_data(BufferPool::default().take_buffer())
         };
-        assert_eq!(read_chunk().unwrap(), data);
+        assert_eq!(read_chunk().unwrap().as_ref(), data);
 
         backing_file.discard_range(3 * block_length + 1..u64::MAX);
         file.set_len(3 * block_length + 1).unwrap();
-        assert_eq!(read_chunk().unwrap()[..2 * BLOCK_BYTES], data[..2 * BLOCK_BYTES]);
+        assert_eq!(read_chunk().unwrap().as_ref()[..2 * BLOCK_BYTES], data[..2 * BLOCK_BYTES]);
         file.write_all_at(&[8], 3 * block_length - 1).unwrap();
         assert!(read_chunk().is_err());
     }

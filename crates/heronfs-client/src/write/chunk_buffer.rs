@@ -17,9 +17,7 @@ impl Default for ChunkBuffer {
 
 impl ChunkBuffer {
     pub fn len(&self) -> usize {
-        match self {
-            Self::Small(bytes) | Self::Pooled(PooledBuffer { bytes, .. }) => bytes.len(),
-        }
+        self.as_ref().len()
     }
 
     pub fn get_bytes_mut(&mut self) -> &mut Vec<u8> {
@@ -38,16 +36,30 @@ impl ChunkBuffer {
             *self = Self::Pooled(buffer);
         }
     }
+
+    /// Copies a pooled buffer that is mostly unused, because the window counts only the content.
+    pub fn shrink_to_content(self) -> Self {
+        match self {
+            Self::Pooled(buffer) if buffer.bytes.len() < buffer.bytes.capacity() / 2 => {
+                Self::Small(buffer.bytes.clone())
+            }
+            buffer => buffer,
+        }
+    }
+}
+
+impl AsRef<[u8]> for ChunkBuffer {
+    fn as_ref(&self) -> &[u8] {
+        match self {
+            Self::Small(bytes) | Self::Pooled(PooledBuffer { bytes, .. }) => bytes,
+        }
+    }
 }
 
 impl From<ChunkBuffer> for Bytes {
-    /// A pooled buffer that is mostly unused is copied, because the window counts only the content.
     fn from(buffer: ChunkBuffer) -> Self {
         match buffer {
             ChunkBuffer::Small(bytes) => bytes.into(),
-            ChunkBuffer::Pooled(buffer) if buffer.bytes.len() < buffer.bytes.capacity() / 2 => {
-                Self::copy_from_slice(&buffer.bytes)
-            }
             ChunkBuffer::Pooled(buffer) => buffer.into(),
         }
     }

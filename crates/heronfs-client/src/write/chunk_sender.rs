@@ -1,11 +1,11 @@
-//! Admits the chunks of one upload to the window, hashes them and passes them to its task.
+//! Admits the chunks of one upload to the window, hashes and encrypts them, and passes them to its task.
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 
-use bytes::Bytes;
 use futures::FutureExt;
 use heronfs_proto::BLOCK_BYTES;
-use heronfs_proto::index::StripePlanner;
+use heronfs_proto::index::{BlobKey, StripePlanner};
 use heronfs_proto::path::Name;
 use heronfs_transfer::{MAX_CONCURRENT_CHUNKS, UPLOAD_WINDOW_BYTES, WindowPermit};
 use tokio::sync::{mpsc, watch};
@@ -14,6 +14,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::StoredContent;
 use super::chunk::{ChunkPermits, ChunkPosition, HashedChunk};
+use super::chunk_buffer::ChunkBuffer;
+use super::upload_key::UploadKey;
 use super::upload_task::{LINK_CHECKS_PER_TIMEOUT, PendingChunk, upload_blob};
 use crate::sequence::MAX_PACKED_BYTES;
 use crate::{Client, Error, Result};
@@ -31,7 +33,9 @@ pub(super) struct ChunkSender {
     expected_bytes: u64,
     /// Assigns the stored indexes, unless the blob is stored in order.
     pub planner: StripePlanner,
-    has_chunks: bool,
+    key: UploadKey,
+    /// The stored indexes so far. Each selects a part of the keystream, which must be used only once.
+    stored_indexes: BTreeSet<u32>,
     /// Started for the first chunk, so an empty file allocates no blob.
     task: Option<UploadTask>,
 }
@@ -47,7 +51,8 @@ struct UploadTask {
 impl ChunkSender {
     pub fn new(client: Client, volume: Name, expected_bytes: u64) -> Self {
         let planner = StripePlanner::default();
-        Self { client, volume, expected_bytes, planner, has_chunks: false, task: None }
+        let (key, stored_indexes) = Default::default();
+        Self { client, volume, expected_bytes, planner, key, stored_indexes, task: None }
     }
 
     /// Returns a channel that is closed once the upload has failed, or `None` before it has started.
@@ -87,16 +92,27 @@ impl ChunkSender {
         &mut self,
         position: ChunkPosition,
         length: usize,
-        load_data: impl FnOnce() -> Result<Bytes> + Send + 'static,
+        load_data: impl FnOnce() -> Result<ChunkBuffer> + Send + 'static,
         permits: ChunkPermits,
     ) -> Result<()> {
-        self.has_chunks = true;
+        assert!(self.stored_indexes.insert(position.stored_index), "a stored index is repeated");
         let chunk_size = self.client.parameters().chunk_size;
-        let hash_chunk = move || Ok(HashedChunk::new(chunk_size, position, load_data()?, permits));
-        let chunk = if length <= MAX_INLINE_HASH_BYTES {
-            std::future::ready(hash_chunk()).boxed()
-        } else {
-            spawn_blocking(hash_chunk).map(|result| join_task(result)?).boxed()
+        let start_hashing = move |key: Option<BlobKey>| {
+            let hash_chunk = move || {
+                Ok(HashedChunk::new(chunk_size, position, key.as_ref(), load_data()?, permits))
+            };
+            if length <= MAX_INLINE_HASH_BYTES {
+                std::future::ready(hash_chunk()).boxed()
+            } else {
+                spawn_blocking(hash_chunk).map(|result| join_task(result)?).boxed()
+            }
+        };
+        let chunk = match self.key.try_choose_key(&self.client)? {
+            Some(key) => start_hashing(key),
+            None => {
+                let hashing = tokio::spawn(self.key.clone().wait_for_key().then(start_hashing));
+                AbortOnDropHandle::new(hashing).map(|result| join_task(result)?).boxed()
+            }
         };
         if self.get_or_start_task(length).sender.send(chunk).await.is_err() {
             return Err(self.take_task_failure().await);
@@ -107,9 +123,9 @@ impl ChunkSender {
     /// Waits until every chunk is stored on at least 3 peers.
     pub async fn finish(&mut self) -> Result<StoredContent> {
         // A wait for the window can start the task before the input turns out to be empty.
-        self.task.take_if(|_| !self.has_chunks);
+        self.task.take_if(|_| self.stored_indexes.is_empty());
         let mut content = self.join_upload_task().await?;
-        content.set_striping(self.planner.build_striping());
+        content.set_encoding(self.planner.build_striping(), self.key.get_key().flatten());
         Ok(content)
     }
 
@@ -121,8 +137,15 @@ impl ChunkSender {
             let (client, volume) = (self.client.clone(), self.volume.clone());
             let max_small_bytes = MAX_PACKED_BYTES.min(client.parameters().chunk_size.bytes() - 1);
             let is_small = chunk_bytes as u64 <= max_small_bytes;
-            let upload =
-                upload_blob(client, volume, self.expected_bytes, is_small, receiver, permission);
+            let upload = upload_blob(
+                client,
+                volume,
+                self.expected_bytes,
+                is_small,
+                receiver,
+                permission,
+                self.key.clone(),
+            );
             UploadTask {
                 sender,
                 is_permitted,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use heronfs_proto::hash_tree::hash_content;
 use heronfs_proto::index::{
-    Attributes, Content, Entry, IndexRequest, MultipartId, Mutation, Outcome, Striping,
+    Attributes, BlobKey, Content, Entry, IndexRequest, MultipartId, Mutation, Outcome, Striping,
     UPLOAD_KEEP_ALIVE_INTERVAL, UploadRequest,
 };
 use heronfs_proto::path::{Name, RemotePath};
@@ -55,9 +55,10 @@ impl StoredContent {
         }
     }
 
-    pub(super) fn set_striping(&mut self, striping: Striping) {
+    /// Records how the chunks were derived from the content.
+    pub(super) fn set_encoding(&mut self, striping: Striping, key: Option<BlobKey>) {
         if let Some((blob, _)) = &mut self.blob {
-            blob.manifest.striping = striping;
+            (blob.manifest.striping, blob.manifest.key) = (striping, key);
         }
     }
 

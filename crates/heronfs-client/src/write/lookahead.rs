@@ -8,7 +8,6 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use heronfs_proto::CHUNKS_PER_SEGMENT;
@@ -21,6 +20,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::StoredContent;
 use super::backing_file::{BackedChunk, BackingFile};
 use super::chunk::{ChunkPermits, ChunkPosition};
+use super::chunk_buffer::ChunkBuffer;
 use super::chunk_sender::{ChunkSender, MIN_WINDOW_SHARE, RESERVED_WINDOW_BYTES, join_task};
 use super::spool::{Spool, SpooledChunk};
 use crate::{Client, Error, Result};
@@ -37,12 +37,12 @@ const MAX_CONCURRENT_SPOOL_WRITES: usize = 3;
 
 enum ChunkData {
     /// With a share of the window, if that had room.
-    Memory(Bytes, Option<WindowPermit>),
+    Memory(ChunkBuffer, Option<WindowPermit>),
     Spooled(SpooledChunk),
     Backed(BackedChunk),
 }
 
-type StoreFunction = Box<dyn FnOnce(Bytes) -> ChunkData + Send>;
+type StoreFunction = Box<dyn FnOnce(ChunkBuffer) -> ChunkData + Send>;
 /// The length of a chunk, and its data once the write to the spool has ended.
 type BacklogItem = (usize, BoxFuture<'static, Result<ChunkData>>);
 
@@ -102,7 +102,7 @@ impl Lookahead {
 
     /// Appends a chunk, once the backlog has room or the task needs it. After an error, the
     /// lookahead must be dropped.
-    pub async fn push_chunk(&mut self, data: Bytes) -> Result<()> {
+    pub async fn push_chunk(&mut self, data: ChunkBuffer) -> Result<()> {
         let length = data.len();
         let data = loop {
             let demand = *self.demand.borrow_and_update();
@@ -170,13 +170,14 @@ impl Lookahead {
         let offset = chunk_size.get_chunk_offset(self.chunk_count);
         let has_chunk = |file: &BackingFile| offset + length as u64 <= file.get_length();
         if let Some(file) = self.backing_file.clone().filter(has_chunk) {
-            let describe_chunk =
-                move |data: Bytes| ChunkData::Backed(file.describe_chunk(offset, &data));
+            let describe_chunk = move |data: ChunkBuffer| {
+                ChunkData::Backed(file.describe_chunk(offset, data.as_ref()))
+            };
             let has_room = chunk_size.get_chunk_offset(backlog_count) < limit_bytes;
             return has_room.then(|| Box::new(describe_chunk) as StoreFunction);
         }
         let mut chunk = self.spool.allocate_chunk(length, limit_bytes)?;
-        Some(Box::new(move |data| match chunk.write_data(&data) {
+        Some(Box::new(move |data| match chunk.write_data(data.as_ref()) {
             Ok(()) => ChunkData::Spooled(chunk),
             Err(_) => ChunkData::Memory(data, None),
         }))

@@ -16,6 +16,7 @@ mod next_placement;
 mod shared_chunks;
 mod spool;
 mod upload;
+mod upload_key;
 mod upload_task;
 
 use std::sync::Arc;

@@ -7,10 +7,11 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
-use bytes::Bytes;
 use heronfs_transfer::PooledBuffer;
 use rustix::fs::{Mode, OFlags, fstatfs};
 use rustix::process::{Resource, getrlimit};
+
+use super::chunk_buffer::ChunkBuffer;
 
 /// A file is freed when its last chunk has been read, usually before the kernel has written it.
 const FILE_BYTES: u64 = 64 << 20;
@@ -110,13 +111,13 @@ impl SpooledChunk {
     }
 
     /// Reads the data into `buffer`. This blocks.
-    pub fn read_data(self, mut buffer: PooledBuffer) -> io::Result<Bytes> {
+    pub fn read_data(self, mut buffer: PooledBuffer) -> io::Result<ChunkBuffer> {
         buffer.bytes.resize(self.length, 0);
         self.file.read_exact_at(&mut buffer.bytes, self.offset)?;
         if crc32fast::hash(&buffer.bytes) != self.checksum {
             return Err(io::Error::other("the disk has not kept its bytes"));
         }
-        Ok(buffer.into())
+        Ok(ChunkBuffer::Pooled(buffer))
     }
 }
 
@@ -146,7 +147,7 @@ mod tests {
         });
         first.file.write_all_at(b"?", 0).unwrap();
         assert!(first.read_data(pool.take_buffer()).is_err());
-        assert_eq!(second.read_data(pool.take_buffer()).unwrap(), &b"other"[..]);
+        assert_eq!(second.read_data(pool.take_buffer()).unwrap().as_ref(), &b"other"[..]);
     }
 
     #[test]

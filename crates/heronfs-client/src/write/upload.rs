@@ -5,7 +5,7 @@ use std::io::{self, Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::{BufMut, Bytes};
+use bytes::BufMut;
 use heronfs_proto::index::Striping;
 use heronfs_proto::path::Name;
 use heronfs_proto::{BLOCK_BYTES, ChunkSize, MAX_CHUNKS_PER_BLOB};
@@ -232,7 +232,7 @@ impl Upload {
             let is_last = buffer.len() < self.get_chunk_bytes();
             remaining_bytes = remaining_bytes.saturating_sub(missing_bytes as u64);
             if buffer.len() > 0 {
-                self.send_chunk(buffer.into(), permit).await?;
+                self.send_chunk(buffer, permit).await?;
             }
             if is_last {
                 return Ok(());
@@ -302,12 +302,12 @@ impl Upload {
     async fn send_buffer(&mut self) -> Result<()> {
         self.choose_order(false).await;
         let permit = self.acquire_window(self.buffer.len()).await?;
-        let data = std::mem::take(&mut self.buffer).into();
+        let data = std::mem::take(&mut self.buffer);
         self.send_chunk(data, permit).await
     }
 
-    async fn send_chunk(&mut self, data: Bytes, permit: Option<WindowPermit>) -> Result<()> {
-        let result = self.pass_chunk(data, permit).await;
+    async fn send_chunk(&mut self, data: ChunkBuffer, permit: Option<WindowPermit>) -> Result<()> {
+        let result = self.pass_chunk(data.shrink_to_content(), permit).await;
         result.inspect_err(|error| self.stage = Stage::Failed(error.clone()))?;
         if self.chunk_count == LOOKAHEAD_START_COUNT
             && self.length.is_none()
@@ -327,7 +327,7 @@ impl Upload {
         Ok(())
     }
 
-    async fn pass_chunk(&mut self, data: Bytes, permit: Option<WindowPermit>) -> Result<()> {
+    async fn pass_chunk(&mut self, data: ChunkBuffer, permit: Option<WindowPermit>) -> Result<()> {
         let content_index = self.get_interleaved_index().unwrap_or(self.chunk_count);
         self.chunk_count += 1;
         self.sent_bytes += data.len() as u64;

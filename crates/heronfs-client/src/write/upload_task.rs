@@ -15,6 +15,7 @@ use tokio::sync::{mpsc, watch};
 use super::StoredContent;
 use super::allocation::PendingBlob;
 use super::chunk::{HashedChunk, RootHasher};
+use super::upload_key::UploadKey;
 use crate::sequence::{BlobUpload, ChunkTransfer};
 use crate::{Client, Result};
 
@@ -33,9 +34,11 @@ pub(super) async fn upload_blob(
     is_small: bool,
     mut receiver: mpsc::Receiver<PendingChunk>,
     permission: watch::Sender<bool>,
+    key: UploadKey,
 ) -> Result<StoredContent> {
     let allocation = client.allocate_blob(&volume, expected_bytes, is_small).await?;
     let pending_blob = PendingBlob::new(client.clone(), allocation.blob_id);
+    key.choose_key(&client)?;
     let placement = client.find_placement(allocation.blob_id).await;
     let mut upload =
         BlobUpload::new(BootTime::now(), client.router(), allocation, client.timeout())

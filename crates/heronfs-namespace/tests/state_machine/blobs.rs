@@ -25,6 +25,7 @@ fn hashes_of_a_large_blob_are_appended_and_read_in_pages() {
     group.apply_request(append).unwrap();
     let commit_with = |range, chunk_count| {
         let manifest = BlobManifest {
+            key: None,
             striping: Striping::default(),
             chunk_hashes: build_chunk_hashes(blob_id, range),
             length: chunk_count * CHUNK_BYTES,

@@ -32,7 +32,7 @@ pub fn build_chunk_hashes(blob_id: BlobId, range: std::ops::Range<u32>) -> Chunk
 pub fn build_content(blob_id: BlobId, length: u64) -> Content {
     let chunk_hashes = build_chunk_hashes(blob_id, 0..ChunkSize::MIN.count_chunks(length));
     Content {
-        blobs: vec![BlobManifest { chunk_hashes, length, striping: Default::default() }],
+        blobs: vec![BlobManifest { chunk_hashes, length, striping: Default::default(), key: None }],
         ..Content::default()
     }
 }

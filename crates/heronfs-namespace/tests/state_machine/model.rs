@@ -159,14 +159,7 @@ impl Model {
         match mutation {
             Mutation::Commit { destination, content, .. } => {
                 let BlobManifest { chunk_hashes, length, .. } = &content.blobs[0];
-                self.put_file(
-                    destination,
-                    BlobExtent {
-                        blob_id: chunk_hashes.blob_id,
-                        length: *length,
-                        striping: Default::default(),
-                    },
-                )?;
+                self.put_file(destination, BlobExtent::new(chunk_hashes.blob_id, *length))?;
             }
             Mutation::Copy { source, destination, .. } => {
                 let blob = self

@@ -94,8 +94,12 @@ pub fn keep_blocks(group: &mut Group, base: &Entry, indexes: &[u64]) -> Result<E
 fn list_readable_blocks(group: &Group, entry: &Entry) -> Vec<u32> {
     let open = Query::build_open(parse_path("edited"), None, 0..1);
     let [opened, renewed] = [open, Query::Renew(entry.version)].map(|query| {
-        let mut response =
-            IndexResponse { sequence: 1, result: group.run_query(query), epochs: None };
+        let mut response = IndexResponse {
+            sequence: 1,
+            result: group.run_query(query),
+            epochs: None,
+            feature_level: None,
+        };
         response.get_capability_mut().unwrap().1.restrictions
     });
     assert_eq!(opened, renewed);

@@ -86,7 +86,7 @@ fn capability_of_an_edit_permits_the_stored_blocks_of_its_slices() {
     let part = keep_blocks(&mut group, &whole, &[1, 2, 5]).unwrap();
     group.run_maintenance();
     let result = group.run_query(Query::Renew(part.version));
-    let mut response = IndexResponse { sequence: 1, result, epochs: None };
+    let mut response = IndexResponse { sequence: 1, result, epochs: None, feature_level: None };
     let restrictions = response.get_capability_mut().unwrap().1.restrictions;
     assert_eq!(restrictions[0].block_ranges, [64..66, 128..129]);
     assert!(matches!(keep_blocks(&mut group, &part, &[64]), Err(IndexError::InvalidRequest(_))));

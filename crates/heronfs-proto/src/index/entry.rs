@@ -111,6 +111,26 @@ pub struct BlobExtent {
     /// The order in which it stores its chunks.
     #[serde(default, with = "Since::<3>")]
     pub striping: Striping,
+    /// Whether its chunks are ciphertext. The key is in [`super::Opened::blob_keys`].
+    #[serde(default, with = "Since::<3>")]
+    pub is_encrypted: bool,
+    /// In a reply, the blob that the version was committed with, if this one has replaced it.
+    #[serde(default, with = "Since::<3>")]
+    pub original_id: Option<BlobId>,
+}
+
+impl BlobExtent {
+    /// Describes a plaintext blob that stores its content in order.
+    pub const fn new(blob_id: BlobId, length: u64) -> Self {
+        Self { blob_id, length, striping: Striping::NONE, is_encrypted: false, original_id: None }
+    }
+
+    /// Returns the extent as it was committed, which a replacement of the blob does not change.
+    pub fn to_original(&self) -> Self {
+        let build_original =
+            |blob_id| Self { striping: self.striping.clone(), ..Self::new(blob_id, self.length) };
+        self.original_id.map_or_else(|| self.clone(), build_original)
+    }
 }
 
 /// A version of a file, a directory or a symbolic link.
@@ -188,7 +208,9 @@ impl Entry {
     /// Returns the feature level that a client must support to read the content. An earlier one would
     /// skip the fields that describe the blobs, and return wrong bytes or find no holder.
     pub fn get_required_reader_level(&self) -> FeatureLevel {
-        let is_new = |blob: &BlobExtent| blob.striping.is_striped() || blob.blob_id.is_packed();
+        let is_new = |blob: &BlobExtent| {
+            blob.is_encrypted || blob.striping.is_striped() || blob.blob_id.is_packed()
+        };
         if self.blobs.iter().any(is_new) { FeatureLevel::LEVEL_3 } else { FeatureLevel::LEVEL_2 }
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Attributes, BlobSlice, ChunkHashes, CommandId, DeletedVolume, Entry, LockId, LockMode,
+    Attributes, BlobKey, BlobSlice, ChunkHashes, CommandId, DeletedVolume, Entry, LockId, LockMode,
     LockSessionId, OpenFileCommit, Striping, VersionId, VolumeRecord,
 };
 use crate::codec::Since;
@@ -68,6 +68,9 @@ pub struct BlobManifest {
     /// The order in which it stores its chunks.
     #[serde(default, with = "Since::<3>")]
     pub striping: Striping,
+    /// The key with which its chunks are encrypted. Without one they are plaintext.
+    #[serde(default, with = "Since::<3>")]
+    pub key: Option<BlobKey>,
 }
 
 /// The content of a new version or of a part.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ChunkHashes, CommandId, Entry, LockMode, LockSessionId, MultipartId, NodeId, UnixTime,
+    BlobKey, ChunkHashes, CommandId, Entry, LockMode, LockSessionId, MultipartId, NodeId, UnixTime,
     VersionId,
 };
 use crate::codec::Since;
@@ -151,6 +151,9 @@ pub struct Opened {
     pub chunk_hashes: Vec<ChunkHashes>,
     /// Permits reading every blob of the version.
     pub capability: Capability,
+    /// The key of each blob of `entry` that is encrypted, in the same order.
+    #[serde(default)]
+    pub blob_keys: Vec<BlobKey>,
 }
 
 /// The state of a version.

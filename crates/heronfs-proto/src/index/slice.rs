@@ -124,7 +124,10 @@ mod tests {
         let blob_id = BlobId { volume_id: VolumeId(1), epoch: 0, sequence: 0 };
         let length = 66 * CHUNK_BYTES + 5;
         let slices = vec![BlobSlice { blob_index: 0, offset: 0, length }];
-        let layout = Layout::from_slices(slices, &[BlobExtent { blob_id, length, striping }]);
+        let layout = Layout::from_slices(
+            slices,
+            &[BlobExtent { striping, ..BlobExtent::new(blob_id, length) }],
+        );
         let slices = layout.iter_stored_slices(ChunkSize::MIN, range);
         slices.map(|(_, slice)| slice.get_byte_range()).collect()
     }

@@ -7,7 +7,6 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use heronfs_client::{Client, Error, OpenOptions};
-use heronfs_proto::hash_tree::{hash_blocks, merge_hashes};
 use heronfs_proto::index::{Entry, Layout, MAX_STRIPE_WIDTH, Query, Reply};
 use heronfs_proto::path::RemotePath;
 use heronfs_proto::{CHUNKS_PER_SEGMENT, ChunkId, Hash, SegmentId};
@@ -26,6 +25,9 @@ pub async fn compare_chunks(
     file: File,
 ) -> anyhow::Result<bool> {
     let (chunk_size, file) = (client.parameters().chunk_size, Arc::new(file));
+    let stored =
+        client.open(path, OpenOptions { version: Some(entry.version), range: 0..0 }).await?;
+    let entry = stored.entry();
     let layout = Layout::from_entry(entry);
     // The hashes of the most recent segments, which the chunks of a striped blob use in turn.
     let mut segments = VecDeque::<(SegmentId, Vec<Hash>)>::new();
@@ -46,13 +48,12 @@ pub async fn compare_chunks(
             let used = chunk.start.max(slice.offset)..chunk.end.min(slice_end);
             let start = file_offset + (used.start - slice.offset);
             let (file, mut data) = (file.clone(), vec![0; (used.end - used.start) as usize]);
-            let read_local = move || {
-                file.read_exact_at(&mut data, start)?;
-                anyhow::Ok((merge_hashes(&hash_blocks(chunk_size, index, &data)), data))
-            };
-            let (hash, data) = spawn_blocking(read_local).await??;
+            let read_local = move || file.read_exact_at(&mut data, start).map(|()| data);
+            let data = spawn_blocking(read_local).await??;
             let is_equal = if used == chunk {
-                expected_hash == Some(hash)
+                let stored = stored.clone();
+                let hash_chunk = move || stored.hash_stored_chunk(slice.blob_index, index, data);
+                expected_hash == Some(spawn_blocking(hash_chunk).await??)
             } else {
                 read_range(client, path, entry, start..start + data.len() as u64).await? == data
             };

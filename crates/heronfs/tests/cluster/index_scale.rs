@@ -46,7 +46,8 @@ pub async fn create_batch(
     let mutations = file_indexes.zip(blob_ids).map(|(file_index, blob_id)| {
         let hash = hash_content(&file_index.to_le_bytes());
         let chunk_hashes = ChunkHashes { blob_id, first_chunk_index: 0, hashes: vec![hash] };
-        let blobs = vec![BlobManifest { chunk_hashes, length: 4, striping: Default::default() }];
+        let blobs =
+            vec![BlobManifest { chunk_hashes, length: 4, striping: Default::default(), key: None }];
         Mutation::Commit {
             destination: build_path(file_index).path.into(),
             content: Content { blobs, blake3: Some(hash), ..Content::default() },
