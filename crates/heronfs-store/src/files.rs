@@ -60,6 +60,16 @@ pub(crate) fn sync_directory(path: &Path) -> Result<(), StoreError> {
     File::open(path).and_then(|directory| directory.sync_all()).with_context("fsync", path)
 }
 
+/// Ignores the refusal of a read-only file system. Its files can still be read and copied.
+pub(crate) fn ignore_read_only(result: Result<(), StoreError>) -> Result<(), StoreError> {
+    match result {
+        Err(StoreError::Io { cause, .. }) if cause.kind() == io::ErrorKind::ReadOnlyFilesystem => {
+            Ok(())
+        }
+        result => result,
+    }
+}
+
 fn get_parent(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }

@@ -3,13 +3,14 @@
 use std::fs;
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 
 use heronfs_proto::ChunkId;
-use rustix::fs::Access;
+use rustix::fs::{Access, AtFlags, CWD, Mode, StatxFlags, chmod, statx};
 
 use crate::chunk_file::Trailer;
 use crate::error::IoContext;
-use crate::files::{open_private_file, remove_optional_file};
+use crate::files::{ignore_read_only, open_private_file, remove_optional_file, sync_directory};
 use crate::inspect::list_stored_chunks;
 use crate::{ChunkFile, Store, StoreError, StoredChunk};
 
@@ -37,7 +38,7 @@ impl Store {
     }
 
     /// Checks that the data directory is still the one that was locked, and that the kernel permits
-    /// writes to the chunk directory. It writes nothing.
+    /// reads of the chunk directory.
     pub fn check_directory(&self) -> Result<(), StoreError> {
         let (path, locked_directory) = self.data_directory();
         let get_identity = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
@@ -46,8 +47,13 @@ impl Store {
             let cause = io::Error::other("the directory was unmounted or replaced");
             return Err(cause).with_context("use", path);
         }
-        let access = Access::READ_OK | Access::WRITE_OK | Access::EXEC_OK;
-        rustix::fs::access(self.chunk_directory(), access)
+        rustix::fs::access(self.chunk_directory(), Access::READ_OK | Access::EXEC_OK)
+            .with_context("read", self.chunk_directory())
+    }
+
+    /// Checks that the kernel permits writes to the chunk directory. It writes nothing.
+    pub fn check_write_access(&self) -> Result<(), StoreError> {
+        rustix::fs::access(self.chunk_directory(), Access::WRITE_OK)
             .with_context("write to", self.chunk_directory())
     }
 
@@ -64,8 +70,31 @@ impl Store {
     /// the inventory.
     pub fn restore_chunk(&self, chunk: &StoredChunk) -> Result<(), StoreError> {
         let result = fs::File::open(&chunk.path).and_then(|file| file.sync_data());
-        result.with_context("fsync", &chunk.path)?;
+        ignore_read_only(result.with_context("fsync", &chunk.path))?;
+        ignore_read_only(sync_directory(self.chunk_directory()))?;
         self.publish_chunk(chunk.chunk_id, chunk.length)
+    }
+
+    /// Removes the file of `chunk`, which the inventory lacks, if that leaves the file of the same
+    /// chunk in `keeper`. Links and union file systems show one file under two paths, and the latter
+    /// under two inodes, so this makes the file read-only and checks that the other stays writable.
+    pub fn remove_duplicate(&self, chunk: &StoredChunk, keeper: &Store) -> Result<(), StoreError> {
+        let (chunk_id, path) = (chunk.chunk_id, &chunk.path);
+        let length = keeper.get_chunk_length(chunk_id).ok_or(StoreError::NotFound(chunk_id))?;
+        let kept_path = keeper.get_chunk_path(chunk_id, length);
+        let is_writable = |path: &Path| {
+            // A FUSE file system would otherwise answer from the kernel's cache.
+            let status = statx(CWD, path, AtFlags::STATX_FORCE_SYNC, StatxFlags::MODE);
+            status
+                .map(|it| u32::from(it.stx_mode) & Mode::WUSR.bits() != 0)
+                .with_context("stat", path)
+        };
+        chmod(path, Mode::RUSR).with_context("change the mode of", path)?;
+        if is_writable(path)? || !is_writable(&kept_path)? {
+            let cause = format!("it may be the same file as {}", kept_path.display());
+            return Err(io::Error::other(cause)).with_context("remove", path);
+        }
+        self.remove_corrupt_file(chunk)
     }
 
     /// Creates, writes, fsyncs and removes a file in the chunk directory.

@@ -10,7 +10,9 @@ use heronfs_proto::codec::{decode_record, encode_record};
 
 use crate::StoreError;
 use crate::error::IoContext;
-use crate::files::{open_private_file, read_optional_file, write_file_atomically};
+use crate::files::{
+    ignore_read_only, open_private_file, read_optional_file, write_file_atomically,
+};
 
 /// The log is rewritten once it exceeds twice its live records by this much.
 const COMPACTION_SLACK_BYTES: u64 = 1 << 20;
@@ -21,7 +23,8 @@ pub(crate) type SegmentMetadata = BTreeMap<SegmentId, Vec<u8>>;
 #[derive(Debug)]
 pub(crate) struct MetadataLog {
     path: PathBuf,
-    file: File,
+    /// `None` while the file system is read-only.
+    file: Option<File>,
     /// The end of the last valid entry. The next entry overwrites a torn one.
     end_offset: u64,
     compaction_offset: u64,
@@ -30,10 +33,19 @@ pub(crate) struct MetadataLog {
 impl MetadataLog {
     pub fn open(path: PathBuf) -> Result<Self, StoreError> {
         let (metadata, end_offset) = replay_entries(&read_optional_file(&path)?);
-        let file = open_private_file(&path, false)?;
-        file.set_len(end_offset).with_context("truncate", &path)?;
         let compaction_offset = get_compaction_offset(&encode_snapshot(&metadata));
-        Ok(Self { path, file, end_offset, compaction_offset })
+        let mut log = Self { path, file: None, end_offset, compaction_offset };
+        ignore_read_only(log.open_file().map(drop))?;
+        Ok(log)
+    }
+
+    fn open_file(&mut self) -> Result<&File, StoreError> {
+        if let Some(file) = self.file.take() {
+            return Ok(self.file.insert(file));
+        }
+        let file = open_private_file(&self.path, false)?;
+        file.set_len(self.end_offset).with_context("truncate", &self.path)?;
+        Ok(self.file.insert(file))
     }
 
     pub fn load(&self) -> Result<SegmentMetadata, StoreError> {
@@ -49,13 +61,14 @@ impl MetadataLog {
             self.compact()?;
         }
         let entry = encode_entry(segment_id, value);
-        self.file.write_all_at(&entry, self.end_offset).with_context("write", &self.path)?;
+        let offset = self.end_offset;
+        self.open_file()?.write_all_at(&entry, offset).with_context("write", &self.path)?;
         self.end_offset += entry.len() as u64;
         Ok(())
     }
 
-    pub fn sync(&self) -> Result<(), StoreError> {
-        self.file.sync_data().with_context("fsync", &self.path)
+    pub fn sync(&mut self) -> Result<(), StoreError> {
+        self.open_file()?.sync_data().with_context("fsync", &self.path)
     }
 
     fn compact(&mut self) -> Result<(), StoreError> {

@@ -15,8 +15,8 @@ use rustix::fs::StatVfs;
 use crate::chunk_file::Trailer;
 use crate::error::IoContext;
 use crate::files::{
-    create_private_directory, open_private_file, remove_optional_file, sync_directory,
-    write_file_atomically,
+    create_private_directory, ignore_read_only, open_private_file, remove_optional_file,
+    sync_directory, write_file_atomically,
 };
 use crate::inspect::{StoredChunk, check_chunk_formats};
 use crate::inventory::Inventory;
@@ -118,7 +118,8 @@ fn lock_directory(path: &Path) -> Result<File, StoreError> {
 
 impl Store {
     /// Creates or opens `data_directory`, locks it, removes partial chunks and reads the inventory,
-    /// which omits withdrawn files. Call it before anything else writes to the directory.
+    /// which omits withdrawn files. Call it before anything else writes to the directory. A
+    /// directory that has been opened before may be read-only.
     pub fn open(data_directory: &Path, options: StoreOptions) -> Result<Self, StoreError> {
         create_private_directory(data_directory)?;
         let locked_directory = lock_directory(data_directory)?;
@@ -129,15 +130,15 @@ impl Store {
         let chunk_directory = data_directory.join(CHUNK_DIRECTORY);
         create_private_directory(&chunk_directory)?;
         let mut listing = scan_chunk_directory(&chunk_directory, |_| true)?;
-        listing.partial_paths.iter().try_for_each(|path| remove_optional_file(path))?;
+        ignore_read_only(listing.partial_paths.iter().try_for_each(|it| remove_optional_file(it)))?;
         listing.chunks.retain(|chunk| !listing.marked_chunks.remove(chunk));
         for (chunk_id, length) in listing.marked_chunks {
-            remove_optional_file(&chunk_directory.join(format_marker_name(chunk_id, length)))?;
+            let path = chunk_directory.join(format_marker_name(chunk_id, length));
+            ignore_read_only(remove_optional_file(&path))?;
         }
         let metadata_log = MetadataLog::open(data_directory.join(METADATA_LOG_FILE))?;
         // A killed process may have created entries that it did not fsync.
-        sync_directory(&chunk_directory)?;
-        sync_directory(data_directory)?;
+        ignore_read_only(sync_directory(&chunk_directory).and(sync_directory(data_directory)))?;
         let mut inventory = Inventory::new(options.chunk_size.bytes() as u32);
         let mut used_bytes = 0;
         for (chunk_id, length) in listing.chunks {
@@ -240,8 +241,7 @@ impl Store {
     /// unlink fails. A power failure can undo the deletion, which only adds a copy.
     pub fn delete_chunk(&self, chunk_id: ChunkId) -> Result<bool, StoreError> {
         let _guard = self.0.mutation_lock.lock();
-        let Some(length) = self.0.inventory.lock().remove_chunk(chunk_id) else { return Ok(false) };
-        self.release_space(get_footprint(length));
+        let Some(length) = self.remove_from_inventory(chunk_id) else { return Ok(false) };
         remove_optional_file(&self.get_chunk_path(chunk_id, length))?;
         Ok(true)
     }
@@ -262,11 +262,18 @@ impl Store {
     /// [`Self::persist_withdrawals`] must follow.
     pub fn forget_chunk(&self, chunk_id: ChunkId) -> bool {
         let _guard = self.0.mutation_lock.lock();
-        let Some(length) = self.0.inventory.lock().remove_chunk(chunk_id) else { return false };
-        self.release_space(get_footprint(length));
+        let Some(length) = self.remove_from_inventory(chunk_id) else { return false };
         // `persist_withdrawals` tries again, and reports the error.
         let _ = self.create_marker(chunk_id, length);
         true
+    }
+
+    /// Removes a chunk from the inventory without accessing the disk, and returns its length if it
+    /// was there. Its file stays for [`Self::restore_chunk`], and for the next start.
+    pub fn remove_from_inventory(&self, chunk_id: ChunkId) -> Option<u32> {
+        let length = self.0.inventory.lock().remove_chunk(chunk_id)?;
+        self.release_space(get_footprint(length));
+        Some(length)
     }
 
     /// Empties the inventory of a failed disk without accessing it, and returns the chunks. Their
@@ -364,9 +371,8 @@ impl Store {
         self.0.used_bytes.fetch_sub(bytes, Ordering::Relaxed);
     }
 
-    /// Fsyncs the directory entry of a renamed chunk file, then adds the chunk to the inventory.
+    /// Adds a chunk to the inventory, after the fsyncs of its file and of its directory entry.
     pub(crate) fn publish_chunk(&self, chunk_id: ChunkId, length: u32) -> Result<(), StoreError> {
-        sync_directory(&self.0.chunk_directory)?;
         let _guard = self.0.mutation_lock.lock();
         // The deletion of an earlier copy may have removed the file since the rename.
         if !self.get_chunk_path(chunk_id, length).exists() {

@@ -11,7 +11,7 @@ use rustix::fs::{FallocateFlags, fallocate};
 
 use crate::chunk_file::Trailer;
 use crate::error::IoContext;
-use crate::files::{open_private_file, remove_optional_file};
+use crate::files::{open_private_file, remove_optional_file, sync_directory};
 use crate::store::get_footprint;
 use crate::{Store, StoreError};
 
@@ -79,6 +79,7 @@ impl Store {
         if let Ok(metadata) = file.metadata() {
             self.lock_recent_hashes().insert_hash(chunk_id, chunk_hash, &metadata);
         }
+        sync_directory(self.chunk_directory())?;
         self.publish_chunk(chunk_id, length)
     }
 

@@ -13,6 +13,7 @@ use tokio::time::{sleep, timeout};
 
 use super::data_plane::{DataPlane, VerifyOutcome};
 use super::disk::{Disk, Priority};
+use super::evacuation::evacuate_disk;
 use crate::{PeerCore, PeerInput, RequestToken};
 
 /// The pause between scans doubles from the first value, after the start or a request, to the second.
@@ -34,30 +35,45 @@ pub(super) async fn restore_chunks(plane: Arc<DataPlane>, disk: Disk, host: impl
         if plane.disks.is_withdrawn(&disk) {
             continue;
         }
-        let list =
-            |store: &Store| store.list_chunk_files(|id| store.get_chunk_length(id).is_none());
-        // The disk monitor reports a failed directory, and requests a scan when it works again.
-        let chunks = disk.run_blocking(Priority::Background, list).await.unwrap_or_default();
-        if is_requested {
-            // The re-hashes take long on a failing disk.
-            persist_withdrawals(&disk, Vec::new()).await;
+        if disk.get_failure().is_none() {
+            disk.condition.obsolete_chunks.lock().clear();
         }
-        let (mut unreadable_chunks, mut first_error) = (Vec::new(), None);
-        for chunk in chunks.into_iter().take_while(|_| !plane.disks.is_withdrawn(&disk)) {
-            match restore_chunk(&plane, &disk, chunk.clone()).await {
-                Ok(()) | Err(StoreError::NotFound(_)) => {}
-                Err(error) => {
-                    unreadable_chunks.push(chunk);
-                    first_error.get_or_insert(error);
-                }
+        scan_chunk_files(&plane, &disk, &host, is_requested).await;
+        evacuate_disk(&plane, &disk).await;
+    }
+}
+
+async fn scan_chunk_files(plane: &DataPlane, disk: &Disk, host: &impl Host, is_requested: bool) {
+    let condition = disk.condition.clone();
+    let list = move |store: &Store| {
+        store.list_chunk_files(|id| {
+            store.get_chunk_length(id).is_none() && !condition.is_obsolete(id)
+        })
+    };
+    // The disk monitor reports a failed directory, and requests a scan when it works again.
+    let chunks = disk.run_blocking(Priority::Background, list).await.unwrap_or_default();
+    if is_requested {
+        // The re-hashes take long on a failing disk.
+        persist_withdrawals(disk, Vec::new()).await;
+    }
+    let (mut uncounted_chunks, mut first_error) = (Vec::new(), None);
+    for chunk in chunks.into_iter().take_while(|_| !plane.disks.is_withdrawn(disk)) {
+        match restore_chunk(plane, disk, chunk.clone()).await {
+            Ok(()) | Err(StoreError::NotFound(_)) => {}
+            Err(error) => {
+                uncounted_chunks.push(chunk);
+                first_error.get_or_insert(error);
             }
         }
-        if let Some(error) = first_error {
-            let unreadable_count = unreadable_chunks.len();
-            tracing::warn!(unreadable_count, %error, "keeping chunk files that do not count");
-            persist_withdrawals(&disk, unreadable_chunks.clone()).await;
-            remove_dead_chunks(&disk, &host, unreadable_chunks).await;
-        }
+    }
+    if let Some(error) = first_error {
+        let unreadable_count = uncounted_chunks.len();
+        tracing::warn!(unreadable_count, %error, "keeping chunk files that do not count");
+        // The marker of a duplicate could withdraw the counted file too, at the next start.
+        let mut withdrawn_chunks = uncounted_chunks.clone();
+        withdrawn_chunks.retain(|it| plane.disks.find_disk(it.chunk_id).is_none());
+        persist_withdrawals(disk, withdrawn_chunks).await;
+        remove_dead_chunks(disk, host, uncounted_chunks).await;
     }
 }
 
@@ -94,13 +110,17 @@ async fn restore_chunk(
     let (chunk_id, byte_count) = (chunk.chunk_id, chunk.length.into());
     let class = DiskClass::Replication(TrafficClass::Repair);
     // A pull has replaced the file, on another disk.
-    let is_replaced = plane
-        .disks
-        .find_disk(chunk_id)
-        .is_some_and(|it| !Arc::ptr_eq(&it.condition, &disk.condition));
-    if is_replaced && plane.verify_chunk(class, chunk_id).await == VerifyOutcome::Intact {
-        let remove = move |store: &Store| store.remove_corrupt_file(&chunk);
-        return disk.run_blocking(Priority::Background, remove).await;
+    let keeper = plane.disks.find_disk(chunk_id);
+    if let Some(keeper) = keeper.filter(|it| !Arc::ptr_eq(&it.condition, &disk.condition)) {
+        // The evacuation of `keeper` replaces the file, or leaves it until that disk is gone.
+        if disk.get_failure().or(keeper.get_failure()).is_some() {
+            return Ok(());
+        }
+        if plane.verify_chunk(class, chunk_id).await == VerifyOutcome::Intact {
+            let keeper = keeper.store().clone();
+            let remove = move |store: &Store| store.remove_duplicate(&chunk, &keeper);
+            return disk.run_blocking(Priority::Background, remove).await;
+        }
     }
     let job = DiskJob { class, byte_count, is_write: false };
     let verify = move |store: &Store| match chunk.verify() {
@@ -125,6 +145,7 @@ async fn restore_chunk(
 /// Performs a [`crate::PeerOutput::CountChunkFiles`].
 pub(super) async fn count_chunk_files(plane: Arc<DataPlane>, token: RequestToken) {
     let count_files = |store: &Store| {
+        store.check_write_access().map_err(|error| error.to_string())?;
         let chunks = store.list_chunk_files(|_| true).map_err(|error| error.to_string())?;
         match chunks.first().map(StoredChunk::verify) {
             // The scan restores an intact file, and removes a corrupt one.
@@ -137,7 +158,7 @@ pub(super) async fn count_chunk_files(plane: Arc<DataPlane>, token: RequestToken
     let mut total = plane.disks.list_open_failures().first().cloned().map_or(Ok(0), Err);
     for disk in plane.disks.list_disks() {
         let result = match disk.get_failure().filter(|_| plane.disks.is_withdrawn(disk)) {
-            Some(failure) => Err(failure),
+            Some(failure) => Err(failure.cause),
             None => disk.run_blocking(Priority::Foreground, count_files).await,
         };
         if result != Ok(0) {

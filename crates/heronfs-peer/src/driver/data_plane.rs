@@ -177,20 +177,24 @@ impl DataPlane {
     }
 
     pub(super) async fn delete_chunks(self: Arc<Self>, segment_id: SegmentId, chunks: ChunkBitmap) {
+        let guard = self.disks.move_lock.read().await;
         for disk in self.disks.list_disks() {
             let chunk_ids = disk.list_stored_chunks(segment_id, chunks);
             if chunk_ids.is_empty() {
                 continue;
             }
+            let condition = disk.condition.clone();
             let delete = move |store: &Store| {
                 for chunk_id in chunk_ids {
                     if let Err(error) = store.delete_chunk(chunk_id) {
+                        condition.mark_obsolete(chunk_id);
                         tracing::warn!(%chunk_id, %error, "cannot delete a chunk");
                     }
                 }
             };
             disk.run_blocking(Priority::Background, delete).await;
         }
+        drop(guard);
         self.core.send_input(PeerInput::DeleteFinished(segment_id, chunks)).await;
     }
 }
@@ -279,11 +283,17 @@ impl ChunkSink for DataPlane {
 #[cfg(test)]
 mod tests {
     use heronfs_proto::hash_tree::hash_blocks;
-    use heronfs_proto::{BlobId, ChunkSize, VolumeId};
+    use heronfs_proto::{BlobId, ChunkSize, FeatureLevel, VolumeId};
     use heronfs_store::StoreOptions;
     use rustix::io::Errno;
 
     use super::*;
+
+    impl DiskSet {
+        pub(in crate::driver) fn create_for_test(disks: Vec<Disk>) -> Self {
+            Self::new(disks, Vec::new(), tokio::sync::watch::channel(FeatureLevel::MAX).1)
+        }
+    }
 
     impl DataPlane {
         /// Returns an empty store's directory, its data plane, and what that sends to the core.
@@ -300,7 +310,7 @@ mod tests {
             let plane = Self {
                 network: Network::new(&credential).unwrap(),
                 core: CoreHandle(sender),
-                disks: DiskSet::new(vec![disk.clone()], Vec::new()),
+                disks: DiskSet::create_for_test(vec![disk.clone()]),
                 disk,
                 limiter: Limiter::new(None),
                 pulls: Default::default(),

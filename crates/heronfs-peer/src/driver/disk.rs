@@ -60,10 +60,32 @@ pub(super) struct Disk {
 pub(super) struct DiskCondition {
     /// The write of a chunk has failed since the monitor last ran.
     pub has_write_error: AtomicBool,
+    /// The moved and deleted chunks whose files remain, because the disk refuses writes.
+    pub obsolete_chunks: Mutex<BTreeMap<SegmentId, ChunkBitmap>>,
     /// Requests a scan for chunk files that are not in the inventory.
     pub scan_request: Notify,
-    /// The reason why the disk is unusable.
-    pub failure: Mutex<Option<String>>,
+    pub failure: Mutex<Option<DiskFailure>>,
+}
+
+impl DiskCondition {
+    pub(super) fn mark_obsolete(&self, chunk_id: ChunkId) {
+        *self.obsolete_chunks.lock().entry(chunk_id.segment_id()).or_default() |= chunk_id.bit();
+    }
+
+    pub(super) fn is_obsolete(&self, chunk_id: ChunkId) -> bool {
+        self.obsolete_chunks
+            .lock()
+            .get(&chunk_id.segment_id())
+            .is_some_and(|it| it & chunk_id.bit() != 0)
+    }
+}
+
+/// Why a disk gets no chunks.
+#[derive(Clone, Debug)]
+pub(super) struct DiskFailure {
+    pub cause: String,
+    /// It refuses only writes, as ext4 does after an error.
+    pub is_readable: bool,
 }
 
 #[derive(Default)]
@@ -146,8 +168,8 @@ impl Disk {
         Self { store, workers, pools, state, running, condition }
     }
 
-    /// Returns the reason why the disk is unusable, if the monitor has found one.
-    pub(super) fn get_failure(&self) -> Option<String> {
+    /// Returns the failure that the monitor has found.
+    pub(super) fn get_failure(&self) -> Option<DiskFailure> {
         self.condition.failure.lock().clone()
     }
 

@@ -5,12 +5,12 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use heronfs_proto::{ChunkId, Hash};
-use heronfs_store::{Store, StoreError};
+use heronfs_store::Store;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::data_plane::{DataPlane, VerifyOutcome, classify_check, read_chunk_hash};
-use super::disk::{Disk, Priority};
+use super::disk::{Disk, DiskFailure, Priority};
 use crate::{CheckedCopies, PeerInput, RequestToken};
 
 /// The interval of the checks that write nothing.
@@ -110,7 +110,6 @@ async fn run_monitor(plane: &DataPlane, disk: &Disk, interval: Duration, disk_ti
     let check_disk = async {
         let (mut cursor, mut probed_at) = (None, Instant::now());
         loop {
-            sleep(interval).await;
             let is_probe_due = disk.condition.has_write_error.swap(false, Ordering::Relaxed)
                 || error_sender.borrow().is_some()
                 || probed_at.elapsed() >= WRITE_PROBE_INTERVAL;
@@ -118,6 +117,7 @@ async fn run_monitor(plane: &DataPlane, disk: &Disk, interval: Duration, disk_ti
                 probed_at = Instant::now();
             }
             error_sender.send_replace(find_disk_failure(disk, is_probe_due).await);
+            sleep(interval).await;
             cursor = check_next_files(plane, disk, cursor).await;
         }
     };
@@ -125,13 +125,14 @@ async fn run_monitor(plane: &DataPlane, disk: &Disk, interval: Duration, disk_ti
         loop {
             let _ = timeout(interval * 2, errors.changed()).await;
             let is_hung = disk.running.get_longest_duration() >= disk_timeout;
-            let hang =
-                is_hung.then(|| format!("a disk operation has not returned for {disk_timeout:?}"));
+            let hang = is_hung.then(|| DiskFailure {
+                cause: format!("a disk operation has not returned for {disk_timeout:?}"),
+                is_readable: false,
+            });
             let failure = hang.or_else(|| errors.borrow().clone());
-            let has_failed = failure.is_some();
-            let had_failed =
-                std::mem::replace(&mut *disk.condition.failure.lock(), failure).is_some();
-            if had_failed && !has_failed {
+            let is_readable = failure.as_ref().map(|it| it.is_readable);
+            let previous = std::mem::replace(&mut *disk.condition.failure.lock(), failure);
+            if previous.map(|it| it.is_readable) != is_readable {
                 disk.condition.scan_request.notify_one();
             }
             for input in plane.disks.describe_failures() {
@@ -146,19 +147,19 @@ async fn run_monitor(plane: &DataPlane, disk: &Disk, interval: Duration, disk_ti
     tokio::join!(check_disk, report_condition);
 }
 
-/// Returns the reason why the disk is unusable. A lack of space or of descriptors is none.
-async fn find_disk_failure(disk: &Disk, is_probe_due: bool) -> Option<String> {
+/// A lack of space or of descriptors is no failure.
+async fn find_disk_failure(disk: &Disk, is_probe_due: bool) -> Option<DiskFailure> {
     let check_disk = move |store: &Store| {
-        store.check_directory()?;
-        if is_probe_due { store.probe_write() } else { Ok(()) }
+        store.check_directory().map_err(|error| (error, false))?;
+        let probe_write = |()| if is_probe_due { store.probe_write() } else { Ok(()) };
+        store.check_write_access().and_then(probe_write).map_err(|error| (error, true))
     };
     // It counts from now, because other hung operations may have taken every thread.
     let _running = disk.running.start_operation();
     // The host's cache opens resident files on those workers.
     disk.probe_workers().await;
-    let result = disk.run_blocking(Priority::Foreground, check_disk).await;
-    let is_failure = |error: &StoreError| !error.is_resource_shortage();
-    result.err().filter(is_failure).map(|error| error.to_string())
+    let (error, is_readable) = disk.run_blocking(Priority::Foreground, check_disk).await.err()?;
+    (!error.is_resource_shortage()).then(|| DiskFailure { cause: error.to_string(), is_readable })
 }
 
 /// Checks the files of one batch of chunks after `cursor`, and returns the next cursor. Files are
@@ -237,7 +238,7 @@ mod tests {
         let runtime = tokio::runtime::Handle::current();
         let (_directory, mut plane, mut commands) = DataPlane::create_for_test(&runtime);
         let (_other_directory, other, _) = DataPlane::create_for_test(&runtime);
-        plane.disks = DiskSet::new(vec![plane.disk.clone(), other.disk.clone()], Vec::new());
+        plane.disks = DiskSet::create_for_test(vec![plane.disk.clone(), other.disk.clone()]);
         let blob_id = BlobId { volume_id: VolumeId(1), epoch: 0, sequence: 1 };
         let [kept_id, lost_id] = [(&plane.disk, 0), (&other.disk, 1)].map(|(disk, index)| {
             let (chunk_id, store) = (ChunkId { blob_id, index }, disk.store());

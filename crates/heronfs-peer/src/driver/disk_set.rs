@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use heronfs_exchange::DiskStatus;
-use heronfs_proto::{BootTime, ChunkBitmap, ChunkId, SegmentId, mix_hash};
+use heronfs_proto::{BootTime, ChunkBitmap, ChunkId, FeatureLevel, SegmentId, mix_hash};
 use heronfs_store::Usage;
+use tokio::sync::{RwLock, watch};
 
 use super::disk::Disk;
 use crate::PeerInput;
@@ -15,11 +16,18 @@ pub(super) struct DiskSet {
     disks: Vec<Disk>,
     /// Why each storage directory without a disk could not be opened.
     open_failures: Vec<String>,
+    feature_level: watch::Receiver<FeatureLevel>,
+    /// A chunk's move between two disks holds it for writing, and deletions for reading.
+    pub move_lock: RwLock<()>,
 }
 
 impl DiskSet {
-    pub(super) fn new(disks: Vec<Disk>, open_failures: Vec<String>) -> Self {
-        Self { disks, open_failures }
+    pub(super) fn new(
+        disks: Vec<Disk>,
+        open_failures: Vec<String>,
+        feature_level: watch::Receiver<FeatureLevel>,
+    ) -> Self {
+        Self { disks, open_failures, feature_level, move_lock: RwLock::default() }
     }
 
     /// Returns the disks, that of the data directory first.
@@ -32,16 +40,21 @@ impl DiskSet {
         &self.open_failures
     }
 
-    /// Returns whether the chunks of `disk` must leave the inventory, because it has failed and the
+    /// Returns whether the chunks of `disk` must leave the inventory, because it is unreadable and the
     /// copies on other disks still count. The only disk of a peer keeps serving what it can read.
     pub(super) fn is_withdrawn(&self, disk: &Disk) -> bool {
-        self.disks.len() > 1 && disk.get_failure().is_some()
+        self.disks.len() > 1 && disk.get_failure().is_some_and(|it| !it.is_readable)
+    }
+
+    /// Returns whether the chunks of `disk` must move to the others, because it refuses writes.
+    pub(super) fn is_evacuating(&self, disk: &Disk) -> bool {
+        self.disks.len() > 1 && disk.get_failure().is_some_and(|it| it.is_readable)
     }
 
     /// Returns the inputs that tell the core which disks have failed.
     pub(super) fn describe_failures(&self) -> [PeerInput; 2] {
-        let failures = Vec::from_iter(self.disks.iter().map(Disk::get_failure));
-        let has_working_disk = failures.contains(&None);
+        let failures = Vec::from_iter(self.disks.iter().map(|it| Some(it.get_failure()?.cause)));
+        let has_working_disk = self.list_working_disks().any(|it| it.get_failure().is_none());
         let includes_data_directory = has_working_disk && failures[0].is_some();
         let mut causes =
             Vec::from_iter(failures.into_iter().flatten().chain(self.open_failures.clone()));
@@ -57,23 +70,24 @@ impl DiskSet {
         self.disks.iter().find(|disk| disk.store().get_chunk_length(chunk_id).is_some())
     }
 
-    /// Returns the disk that has `chunk_id`, or else one with a chance in proportion to its free
-    /// space. So the disks fill together, and the chunks of one file are read from all of them.
+    /// Returns the disk that has `chunk_id`, or else the one for a new chunk.
     pub(super) fn select_disk(&self, chunk_id: ChunkId) -> &Disk {
         let [first, _, ..] = &self.disks[..] else { return &self.disks[0] };
-        let draw_disk = || {
-            let chunk_hash =
-                mix_hash(chunk_id.segment_id().ring_key().0 ^ u64::from(chunk_id.index));
-            let scores = (0..).zip(self.list_working_disks()).map(|(index, disk)| {
-                let Usage { used_bytes, capacity_bytes, .. } = disk.store().get_usage();
-                let free_bytes = capacity_bytes.saturating_sub(used_bytes);
-                let uniform = (mix_hash(chunk_hash ^ index) >> 11) as f64 / (1u64 << 53) as f64;
-                let score = (-uniform).ln_1p().abs() / free_bytes as f64;
-                ((free_bytes <= disk.store().chunk_size().bytes(), score.to_bits()), disk)
-            });
-            scores.min_by_key(|(score, _)| *score).map(|(_, disk)| disk)
-        };
-        self.find_disk(chunk_id).or_else(draw_disk).unwrap_or(first)
+        self.find_disk(chunk_id).or_else(|| self.draw_disk(chunk_id)).unwrap_or(first)
+    }
+
+    /// Returns a working disk with a chance in proportion to its free space. So the disks fill
+    /// together, and the chunks of one file are read from all of them.
+    pub(super) fn draw_disk(&self, chunk_id: ChunkId) -> Option<&Disk> {
+        let chunk_hash = mix_hash(chunk_id.segment_id().ring_key().0 ^ u64::from(chunk_id.index));
+        let scores = (0..).zip(self.list_working_disks()).map(|(index, disk)| {
+            let Usage { used_bytes, capacity_bytes, .. } = disk.store().get_usage();
+            let free_bytes = capacity_bytes.saturating_sub(used_bytes);
+            let uniform = (mix_hash(chunk_hash ^ index) >> 11) as f64 / (1u64 << 53) as f64;
+            let score = (-uniform).ln_1p().abs() / free_bytes as f64;
+            ((free_bytes <= disk.store().chunk_size().bytes(), score.to_bits()), disk)
+        });
+        scores.min_by_key(|(score, _)| *score).map(|(_, disk)| disk)
     }
 
     /// Returns the durable chunks of each segment, from memory.
@@ -86,7 +100,7 @@ impl DiskSet {
         inventory
     }
 
-    /// Returns the sums over the disks that are not withdrawn.
+    /// Returns the sums over the disks that get new chunks.
     pub(super) fn get_usage(&self) -> Usage {
         let usages = self.list_working_disks().map(|disk| disk.store().get_usage());
         let zero = Usage { chunk_count: 0, used_bytes: 0, capacity_bytes: 0 };
@@ -110,7 +124,11 @@ impl DiskSet {
         sum
     }
 
+    /// Returns the disks that get new chunks. Until `upgrade finalize` that is only the data
+    /// directory's, because a rollback to 0.2.0 would not find the others.
     fn list_working_disks(&self) -> impl Iterator<Item = &Disk> {
-        self.disks.iter().filter(|disk| !self.is_withdrawn(disk))
+        let is_final = *self.feature_level.borrow() >= FeatureLevel::LEVEL_3;
+        let disks = if is_final { &self.disks[..] } else { &self.disks[..1] };
+        disks.iter().filter(|disk| self.disks.len() == 1 || disk.get_failure().is_none())
     }
 }

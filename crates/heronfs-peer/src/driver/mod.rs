@@ -18,10 +18,12 @@ mod control_loop;
 mod data_plane;
 mod demotion;
 mod dial_back;
+mod directory_owner;
 mod disk;
 mod disk_monitor;
 mod disk_set;
 mod enrollment;
+mod evacuation;
 mod event_queue;
 mod feature_level;
 mod history_files;
@@ -173,7 +175,8 @@ fn run_threads(
         disks.push(Disk::new(store.clone(), directory, bulk.clone(), pools));
         disk_runtimes.extend(runtimes);
     }
-    let disks = DiskSet::new(disks, resources.stores.failures.clone());
+    let feature_level = resources.network.watch_feature_level();
+    let disks = DiskSet::new(disks, resources.stores.failures.clone(), feature_level);
 
     let result =
         control_runtime.block_on(run_peer(config, resources, disks, bulk, clients, on_ready));

@@ -1,22 +1,16 @@
 //! Opens the stores of the data directory and of the storage directories, and divides the capacity.
 
-use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use heronfs_net::Credential;
-use heronfs_proto::codec::{decode_record, encode_record};
-use heronfs_store::{
-    Store, StoreError, StoreOptions, create_private_directory, write_file_atomically,
-};
+use heronfs_store::{Store, StoreError, StoreOptions, create_private_directory};
 
 use super::PeerError;
 use super::cluster_file::{adopt_cluster_id, check_stored_cluster_id};
+use super::directory_owner::{KnownDirectories, check_owner};
 use crate::PeerConfig;
 
-/// Lists the storage directories that the peer has used. A missing one is then a disk that is not
-/// mounted, and creating it would put its chunks on the file system of the mount point.
-const KNOWN_DIRECTORIES_FILE: &str = "storage_directories";
 /// The default reserve is a twentieth of the file system, and at most this.
 const MAX_DEFAULT_RESERVE_BYTES: u64 = 10 << 30;
 
@@ -47,10 +41,6 @@ fn divide_capacity(file_systems: &[(u64, u64)], total_bytes: Option<u64>) -> Vec
     shares.iter().map(|&share| divide(share) as u64).collect()
 }
 
-fn encode_path(path: &Path) -> Vec<u8> {
-    std::path::absolute(path).as_deref().unwrap_or(path).as_os_str().as_bytes().to_vec()
-}
-
 fn check_distinct_directories(directories: &[&PathBuf]) -> Result<(), PeerError> {
     let paths = Vec::from_iter(directories.iter().map(|directory| directory.canonicalize().ok()));
     let is_repeated =
@@ -75,7 +65,7 @@ fn is_visible_in(directory: &Path, other_directory: &Path) -> bool {
 }
 
 /// Fails if a symbolic link, a bind mount or a union file system gives `store` the chunk directory
-/// of one of `earlier_stores`. Each file would be its own duplicate, and the chunk scan would remove it.
+/// of one of `earlier_stores`. Their capacity would count twice.
 fn check_distinct_chunk_directories(
     store: &Store,
     earlier_stores: &[(PathBuf, Store)],
@@ -101,21 +91,19 @@ impl Stores {
     /// Fails if a setting is wrong. A storage directory that has worked before and now fails does not
     /// keep the peer from serving the others.
     pub(super) fn open(config: &PeerConfig, credential: &Credential) -> Result<Self, PeerError> {
-        let known_path = config.data_directory.join(KNOWN_DIRECTORIES_FILE);
-        let record = std::fs::read(&known_path).unwrap_or_default();
-        let mut known_paths: Vec<Vec<u8>> = decode_record(&record).unwrap_or_default();
-        let is_new = |directory: &Path| !known_paths.contains(&encode_path(directory));
+        let mut known_directories = KnownDirectories::load(&config.data_directory);
         let directories =
             Vec::from_iter([&config.data_directory].into_iter().chain(&config.storage_directories));
         let (cluster_id, mut failures) = (credential.cluster_id(), Vec::new());
         let (mut present, mut file_systems) = (Vec::new(), Vec::new());
         for (index, &directory) in directories.iter().enumerate() {
             check_stored_cluster_id(directory, &cluster_id)?;
-            let is_required = index == 0 || is_new(directory);
+            check_owner(directory, &config.data_directory)?;
+            let is_required = index == 0 || !known_directories.contains(directory);
             if is_required {
                 create_private_directory(directory)?;
-            } else if let Err(error) = directory.metadata() {
-                failures.push(format!("cannot open {}: {error}", directory.display()));
+            } else if let Err(cause) = known_directories.check_disk(directory) {
+                failures.push(cause);
                 continue;
             }
             present.push((directory, is_required));
@@ -138,30 +126,26 @@ impl Stores {
             let default_reserve_bytes = (file_systems[index].1 / 20).min(MAX_DEFAULT_RESERVE_BYTES);
             store.set_reserve(config.reserve_bytes.unwrap_or(default_reserve_bytes));
             adopt_cluster_id(directory, &cluster_id);
-            withdraw_duplicates(&store, &opened);
+            if index > 0 {
+                known_directories.adopt_directory(directory);
+            }
             opened.push((directory.clone(), store));
         }
-        let new_directories = config.storage_directories.iter().filter(|it| is_new(it));
-        let new_paths = Vec::from_iter(new_directories.map(|directory| encode_path(directory)));
-        if !new_paths.is_empty() {
-            known_paths.extend(new_paths);
-            if let Err(error) = write_file_atomically(&known_path, &encode_record(&known_paths)) {
-                tracing::warn!(%error, "cannot record the storage directories");
-            }
-        }
+        withdraw_duplicates(&opened);
         Ok(Self { opened, failures })
     }
 }
 
-/// A chunk is on two disks if it was pulled again while one was absent. The chunk scan removes the
-/// withdrawn file once the other has passed a re-hash.
-fn withdraw_duplicates(store: &Store, earlier_stores: &[(PathBuf, Store)]) {
-    if earlier_stores.is_empty() {
-        return;
-    }
-    for chunk_id in store.list_chunks_after(None, usize::MAX) {
-        if earlier_stores.iter().any(|(_, other)| other.get_chunk_length(chunk_id).is_some()) {
-            store.forget_chunk(chunk_id);
+/// A chunk is on two disks if it was pulled or moved while one had failed. The chunk scan removes the
+/// withdrawn file once the other has passed a re-hash. A writable disk keeps its files.
+fn withdraw_duplicates(opened: &[(PathBuf, Store)]) {
+    let mut stores = Vec::from_iter(opened.iter().map(|(_, store)| store));
+    stores.sort_by_cached_key(|store| store.check_write_access().is_err());
+    for (index, store) in stores.iter().enumerate().skip(1) {
+        for chunk_id in store.list_chunks_after(None, usize::MAX) {
+            if stores[..index].iter().any(|other| other.get_chunk_length(chunk_id).is_some()) {
+                store.remove_from_inventory(chunk_id);
+            }
         }
     }
 }

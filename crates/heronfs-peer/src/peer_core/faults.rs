@@ -105,7 +105,7 @@ impl PeerCore {
         self.faults.is_data_directory_failed = includes_data_directory;
         self.faults.partial_disk_warning = (!causes.is_empty()).then(|| {
             format!(
-                "a disk has failed, so only the copies on the others count: {}",
+                "a disk has failed, so its readable chunks move to the others: {}",
                 causes.join("; ")
             )
         });

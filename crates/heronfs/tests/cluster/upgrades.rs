@@ -18,7 +18,7 @@ const PEER_COUNT: usize = 5;
 const DENIED: i32 = 6;
 
 /// The cluster gets new credentials and new addresses, so its archive never expires.
-fn start_archived_cluster(archive_name: &str) -> TestCluster {
+pub fn start_archived_cluster(archive_name: &str) -> TestCluster {
     TestCluster::start_with(PEER_COUNT, |options| {
         options.parameters = Default::default();
         fs::create_dir(&options.directory).unwrap();

@@ -1,0 +1,131 @@
+//! Binds a storage directory to one peer and to one mounted file system.
+
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use heronfs_net::IDENTITY_FILE_NAME;
+use heronfs_proto::codec::{decode_record, encode_record};
+use heronfs_store::write_file_atomically;
+use serde::{Deserialize, Serialize};
+
+use super::PeerError;
+
+/// In a storage directory: the [`DirectoryOwner`].
+const OWNER_FILE: &str = "owner";
+/// In the data directory: the path and the mount point of each storage directory that the peer has used.
+const KNOWN_DIRECTORIES_FILE: &str = "storage_directories";
+
+type PathBytes = Vec<u8>;
+
+#[derive(PartialEq, Serialize, Deserialize)]
+struct DirectoryOwner {
+    data_directory: PathBytes,
+    mount_point: PathBytes,
+}
+
+fn encode_path(path: &Path) -> PathBytes {
+    std::path::absolute(path).as_deref().unwrap_or(path).as_os_str().as_bytes().to_vec()
+}
+
+fn decode_path(bytes: &[u8]) -> &Path {
+    Path::new(OsStr::from_bytes(bytes))
+}
+
+fn load_owner(directory: &Path) -> Option<DirectoryOwner> {
+    decode_record(&std::fs::read(directory.join(OWNER_FILE)).ok()?).ok()
+}
+
+/// Returns the highest ancestor on the device of `directory`. A bind mount onto itself, as systemd's
+/// `ReadWritePaths` makes, does not change it.
+fn find_mount_point(directory: &Path) -> std::io::Result<PathBuf> {
+    let (path, device) = (directory.canonicalize()?, directory.metadata()?.dev());
+    let ancestors =
+        path.ancestors().take_while(|it| it.metadata().is_ok_and(|it| it.dev() == device));
+    Ok(ancestors.last().unwrap_or(&path).to_owned())
+}
+
+/// Fails if `directory` is the data directory or a storage directory of another peer than that of
+/// `data_directory`, which would lose the chunks that both have. The directories of a peer whose
+/// identity is lost belong to nobody. It changes nothing.
+pub(super) fn check_owner(directory: &Path, data_directory: &Path) -> Result<(), PeerError> {
+    let read_identity = |directory: &Path| std::fs::read(directory.join(IDENTITY_FILE_NAME)).ok();
+    let local_identity = read_identity(data_directory);
+    let is_foreign =
+        |owner: &Path| read_identity(owner).is_some_and(|it| Some(it) != local_identity);
+    let (owner, file_name) = match load_owner(directory) {
+        _ if is_foreign(directory) => (directory.to_owned(), IDENTITY_FILE_NAME),
+        Some(owner) if is_foreign(decode_path(&owner.data_directory)) => {
+            (decode_path(&owner.data_directory).to_owned(), OWNER_FILE)
+        }
+        _ => return Ok(()),
+    };
+    Err(PeerError::InvalidSetting(format!(
+        "directory {directory:?} belongs to another peer, whose data directory is {owner:?}; give \
+         each peer its own directories, or delete {:?} if that peer will never use it again",
+        directory.join(file_name)
+    )))
+}
+
+/// The storage directories that the peer has used.
+pub(super) struct KnownDirectories<'a> {
+    data_directory: &'a Path,
+    /// The path and the mount point of each.
+    entries: Vec<(PathBytes, PathBytes)>,
+}
+
+impl<'a> KnownDirectories<'a> {
+    pub(super) fn load(data_directory: &'a Path) -> Self {
+        let record = std::fs::read(data_directory.join(KNOWN_DIRECTORIES_FILE)).unwrap_or_default();
+        Self { data_directory, entries: decode_record(&record).unwrap_or_default() }
+    }
+
+    fn get_mount_point(&self, directory: &Path) -> Option<&PathBytes> {
+        let path = encode_path(directory);
+        self.entries.iter().find(|entry| entry.0 == path).map(|entry| &entry.1)
+    }
+
+    pub(super) fn contains(&self, directory: &Path) -> bool {
+        self.get_mount_point(directory).is_some()
+    }
+
+    /// Returns the cause if the disk of a known `directory` is absent. Using it would put its chunks
+    /// on the file system of the mount point. A copy of the disk's directory counts as the disk.
+    pub(super) fn check_disk(&self, directory: &Path) -> Result<(), String> {
+        let Some(expected) = self.get_mount_point(directory) else { return Ok(()) };
+        let name = directory.display();
+        let actual =
+            find_mount_point(directory).map_err(|error| format!("cannot open {name}: {error}"))?;
+        let is_copy = load_owner(directory).is_some_and(|owner| owner.mount_point == *expected);
+        let expected = decode_path(expected);
+        if expected != actual && expected.starts_with(&actual) && !is_copy {
+            return Err(format!("cannot use {name}: no disk is mounted at {}", expected.display()));
+        }
+        Ok(())
+    }
+
+    /// Records a locked `directory` in both files. A peer runs on a read-only disk too.
+    pub(super) fn adopt_directory(&mut self, directory: &Path) {
+        if let Err(error) = self.write_records(directory) {
+            tracing::warn!(?directory, %error, "cannot record the owner of a storage directory");
+        }
+    }
+
+    fn write_records(&mut self, directory: &Path) -> Result<(), Box<dyn std::error::Error>> {
+        let (path, mount_point) =
+            (encode_path(directory), encode_path(&find_mount_point(directory)?));
+        if self.get_mount_point(directory) != Some(&mount_point) {
+            self.entries.retain(|entry| entry.0 != path);
+            self.entries.push((path, mount_point.clone()));
+            let record = encode_record(&self.entries);
+            write_file_atomically(&self.data_directory.join(KNOWN_DIRECTORIES_FILE), &record)?;
+        }
+        let owner =
+            DirectoryOwner { data_directory: encode_path(self.data_directory), mount_point };
+        if load_owner(directory).as_ref() != Some(&owner) {
+            write_file_atomically(&directory.join(OWNER_FILE), &encode_record(&owner))?;
+        }
+        Ok(())
+    }
+}
