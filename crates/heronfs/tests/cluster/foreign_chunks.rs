@@ -25,12 +25,18 @@ fn replace_chunks(cluster: &TestCluster, indexes: &[usize]) {
     cluster.put("/data/probe", b"needs all three peers");
 }
 
-fn wait_for_right_copies(cluster: &TestCluster, content: &[u8], expected_count: usize) {
+/// Returns the files of the chunks on each peer.
+fn read_chunk_files(cluster: &TestCluster) -> Vec<Vec<u8>> {
+    let chunks = cluster.peers().iter().flat_map(|peer| peer.list_chunks().unwrap());
+    chunks.filter_map(|chunk| std::fs::read(chunk.path).ok()).collect()
+}
+
+/// Waits until `expected_count` files have the chunk of one of `right_files`.
+fn wait_for_right_copies(cluster: &TestCluster, right_files: &[Vec<u8>], expected_count: usize) {
     wait_until(|| {
-        let chunks = cluster.peers().iter().flat_map(|peer| peer.list_chunks().unwrap());
-        let files = chunks.filter_map(|chunk| std::fs::read(chunk.path).ok());
-        let is_right = |file: &Vec<u8>| content.chunks(CHUNK_BYTES).any(|it| file.starts_with(it));
-        let count = files.filter(is_right).count();
+        let is_right =
+            |file: &Vec<u8>| right_files.iter().any(|it| file.starts_with(&it[..CHUNK_BYTES]));
+        let count = read_chunk_files(cluster).into_iter().filter(is_right).count();
         (count == expected_count).then_some(()).ok_or(format!("{count} files have the content"))
     });
 }
@@ -39,19 +45,21 @@ fn wait_for_right_copies(cluster: &TestCluster, content: &[u8], expected_count: 
 fn fsck_counts_no_copy_with_other_content_and_has_it_replaced() {
     let (cluster, content) = (TestCluster::start(3), generate_content("fsck", 2 * CHUNK_BYTES));
     cluster.put("/data/file", &content);
+    let right_files = read_chunk_files(&cluster);
     replace_chunks(&cluster, &[0, 1]);
     let report = cluster.run(&["fsck", "/data/file", "--json"]).expect_json_lines();
     assert_eq!(report[0]["min_copy_count"], 1, "{report:?}");
-    wait_for_right_copies(&cluster, &content, 6);
+    wait_for_right_copies(&cluster, &right_files, 6);
 }
 
 #[test]
 fn scrub_replaces_a_copy_with_other_content() {
     let (cluster, content) = (TestCluster::start(3), generate_content("scrub", 2 * CHUNK_BYTES));
     cluster.put("/data/file", &content);
+    let right_files = read_chunk_files(&cluster);
     replace_chunks(&cluster, &[0]);
     cluster.run(&["scrub", "--peer", &cluster.peers()[0].address().to_string()]).expect_success();
-    wait_for_right_copies(&cluster, &content, 6);
+    wait_for_right_copies(&cluster, &right_files, 6);
 }
 
 #[test]

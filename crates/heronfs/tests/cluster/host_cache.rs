@@ -210,9 +210,11 @@ fn get_blob_id(cluster: &TestCluster) -> BlobId {
 }
 
 /// Returns the extent of a full chunk of [`PATH`], without a capability.
-fn build_extent(blob_id: BlobId, index: u32, content: &[u8]) -> Extent {
+fn build_extent(cluster: &TestCluster, blob_id: BlobId, index: u32) -> Extent {
     let chunk_size = ChunkSize::try_from(CHUNK_BYTES as u64).unwrap();
-    let data = content.chunks(CHUNK_BYTES).nth(index as usize).unwrap();
+    let mut chunks = cluster.peers().iter().flat_map(|peer| peer.list_chunks().unwrap());
+    let chunk = chunks.find(|chunk| chunk.chunk_id == ChunkId { blob_id, index }).unwrap();
+    let data = &std::fs::read(chunk.path).unwrap()[..CHUNK_BYTES];
     Extent {
         segment_id: ChunkId { blob_id, index }.segment_id(),
         blob_length: FILE_BYTES as u64,
@@ -271,9 +273,9 @@ fn hit_and_command_need_the_capability_of_the_requester() {
     }
     let [user_path, admin_path] =
         [cluster.get_local_path("helga.pem"), cluster.admin_credential_path()];
-    assert_eq!(request_without_capability(&cluster, user_path, &content), [false; 2]);
+    assert_eq!(request_without_capability(&cluster, user_path), [false; 2]);
     wait_until(|| {
-        let results = request_without_capability(&cluster, admin_path.clone(), &content);
+        let results = request_without_capability(&cluster, admin_path.clone());
         (results == [true; 2]).then_some(()).ok_or(format!("the administrator got {results:?}"))
     });
 
@@ -290,14 +292,10 @@ fn hit_and_command_need_the_capability_of_the_requester() {
 
 /// Asks the cache for the first chunk of [`PATH`], and for its cached length, as a client that knows
 /// the blob's ID and hash. Returns whether each was served.
-fn request_without_capability(
-    cluster: &TestCluster,
-    credential_path: PathBuf,
-    content: &[u8],
-) -> [bool; 2] {
+fn request_without_capability(cluster: &TestCluster, credential_path: PathBuf) -> [bool; 2] {
     let blob_id = get_blob_id(cluster);
     let network = Network::new(&Credential::load(credential_path).unwrap()).unwrap();
-    let extent = build_extent(blob_id, 0, content);
+    let extent = build_extent(cluster, blob_id, 0);
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let config = ExchangeConfig { zone: String::new(), share_address: None };
         let exchange = Exchange::new(ControlPool::new(network.clone()).0, config);
