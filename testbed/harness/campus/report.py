@@ -66,7 +66,7 @@ class Samples:
 
     def format_usage(self, indexes: Iterable[int], start_s: float, end_s: float) -> str:
         """For each resource: the mean, and the fraction of host-seconds at saturation."""
-        values = defaultdict(list)
+        values: dict[str, list[float]] = defaultdict(list)
         for index in self.usage.keys() & set(indexes):
             for name, series in self.usage[index].items():
                 values[name] += series[math.ceil(start_s) : math.floor(end_s)]
