@@ -10,10 +10,6 @@ const GROWTH_FACTOR: u64 = 4;
 /// The factor is the run's length in these units if that is more. A fast link needs the holders of many
 /// chunks at once, and each round of growth costs the time of a disk read.
 const GROWTH_UNIT_BYTES: u64 = 1 << 20;
-/// The unit for a run that is expected to read the whole file, from the start. That takes a length which
-/// the read of a header does not reach, with a buffer of `st_blksize` and the kernel's own read-ahead.
-const WHOLE_FILE_UNIT_BYTES: u64 = 8 << 10;
-pub(super) const MIN_WHOLE_FILE_BYTES: u64 = 640 << 10;
 /// The read-ahead is extended each time one in this many of its bytes has been read. Extending it
 /// at each small read would fetch with as many small requests.
 const REFILL_DIVISOR: u64 = 8;
@@ -63,8 +59,6 @@ struct Stride {
 
 #[derive(Default)]
 pub(super) struct AccessPattern {
-    /// A run from the start of the file will probably continue to its end.
-    pub expects_whole_file: bool,
     /// The most recently used run is last.
     runs: VecDeque<Run>,
     /// The length at which an earlier run ended. Read-ahead stops there until a run passes it.
@@ -119,10 +113,8 @@ impl AccessPattern {
             run.range.end = next.range.end;
         }
         let Range { start, end } = run.range;
-        let is_whole_file = self.expects_whole_file && start == 0 && end >= MIN_WHOLE_FILE_BYTES;
-        let unit_bytes = if is_whole_file { WHOLE_FILE_UNIT_BYTES } else { GROWTH_UNIT_BYTES };
         let scale_length =
-            |length: u64| length.saturating_mul(GROWTH_FACTOR.max(length / unit_bytes));
+            |length: u64| length.saturating_mul(GROWTH_FACTOR.max(length / GROWTH_UNIT_BYTES));
         let ahead_bytes = match self.expected_run_bytes.checked_sub(end - start) {
             Some(remaining_bytes) => remaining_bytes.min(scale_length(end - start)),
             None => scale_length(end - start - self.expected_run_bytes),
@@ -210,13 +202,6 @@ mod tests {
     fn only_a_large_first_read_starts_the_read_ahead() {
         assert_eq!(replay_reads([0], MIB / 4), (1, 0));
         assert_eq!(replay_reads([0], MIB), (1, GROWTH_FACTOR * MIB));
-    }
-
-    #[test]
-    fn read_ahead_of_an_expected_scan_grows_fast_only_beyond_a_header() {
-        let mut pattern = AccessPattern { expects_whole_file: true, ..AccessPattern::default() };
-        assert_eq!(pattern.record_read(0..MIB / 2), Some(Prediction::Run(MIB / 2..5 * MIB / 2)));
-        assert_eq!(pattern.record_read(MIB / 2..MIB), Some(Prediction::Run(MIB..129 * MIB)));
     }
 
     #[test]

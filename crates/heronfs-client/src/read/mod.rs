@@ -8,6 +8,7 @@ mod node;
 mod profile;
 mod read_ahead;
 mod run_stream;
+mod scan;
 mod stream;
 mod stream_rate;
 

@@ -30,6 +30,8 @@ const TOTAL_BUFFERED_BYTES: u64 = 32 << 20;
 const MIN_AWAITED_RUN_BYTES: u64 = 4 << 20;
 /// The stream of an idle reader closes after this long, and with it the connections to its holders.
 const IDLE_STREAM_TIMEOUT: Duration = Duration::from_secs(3);
+/// That time while its read-ahead is speculative.
+const IDLE_SPECULATION_TIMEOUT: Duration = Duration::from_millis(40);
 
 static OPEN_STREAM_COUNT: AtomicU64 = AtomicU64::new(0);
 
@@ -51,6 +53,14 @@ impl Drop for StreamCountGuard {
     fn drop(&mut self) {
         OPEN_STREAM_COUNT.fetch_sub(1, Ordering::Relaxed);
     }
+}
+
+/// How far a read extends the read-ahead.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Window {
+    pub end: u64,
+    /// This applies only until the reader first pauses.
+    pub speculative_end: u64,
 }
 
 /// Consecutive bytes of the file.
@@ -89,9 +99,11 @@ struct State {
     /// Without it the next read opens the stream at its own offset.
     is_open: bool,
     opened_offset: u64,
-    /// The end of the furthest read, and that of the read-ahead.
+    /// The end of the furthest read.
     read_end: u64,
-    window_end: u64,
+    window: Window,
+    /// The stream has been closed for an idle reader.
+    has_paused: bool,
     /// The starts of the unfinished reads.
     pending_starts: Vec<u64>,
     /// The number of failed streams, and the last error.
@@ -99,8 +111,17 @@ struct State {
 }
 
 impl State {
+    fn get_window_end(&self) -> u64 {
+        self.window.end.max(if self.has_paused { 0 } else { self.window.speculative_end })
+    }
+
+    fn get_idle_timeout(&self) -> Duration {
+        let is_speculative = self.get_window_end() > self.window.end;
+        if is_speculative { IDLE_SPECULATION_TIMEOUT } else { IDLE_STREAM_TIMEOUT }
+    }
+
     fn needs_bytes(&self) -> bool {
-        self.buffer.range.end < self.window_end.min(self.read_end + get_buffer_limit())
+        self.buffer.range.end < self.get_window_end().min(self.read_end + get_buffer_limit())
     }
 
     /// Frees the bytes well before `offset` and before each unfinished read.
@@ -142,9 +163,9 @@ impl RunStream {
         (start..=state.read_end + MAX_GAP_BYTES).contains(&offset)
     }
 
-    /// Starts the read of `range`, and extends the read-ahead to `window_end`. The stream is new, or
+    /// Starts the read of `range`, and extends the read-ahead to `window`. The stream is new, or
     /// [near](Self::is_near) `range`.
-    pub fn start_read(self: &Arc<Self>, range: Range<u64>, window_end: u64) -> RunRead {
+    pub fn start_read(self: &Arc<Self>, range: Range<u64>, window: Window) -> RunRead {
         let mut failure_count = 0;
         self.state.send_if_modified(|state| {
             let was_open = std::mem::replace(&mut state.is_open, true);
@@ -152,11 +173,12 @@ impl RunStream {
                 state.buffer = Buffer { range: range.start..range.start, ..Buffer::default() };
                 (state.opened_offset, state.read_end) = (range.start, range.end);
             }
-            // A slow reader takes long to empty the buffer, and its read-ahead must grow meanwhile.
-            let is_grown = window_end.saturating_sub(range.end) / 2
-                > state.window_end.saturating_sub(range.end);
+            let old_ahead_bytes = state.get_window_end().saturating_sub(range.end);
             state.read_end = state.read_end.max(range.end);
-            state.window_end = state.window_end.max(window_end).max(range.end);
+            state.window.end = state.window.end.max(window.end).max(range.end);
+            state.window.speculative_end = state.window.speculative_end.max(window.speculative_end);
+            // A slow reader takes long to empty the buffer, and its read-ahead must grow meanwhile.
+            let is_grown = (state.get_window_end() - range.end) / 2 > old_ahead_bytes;
             state.pending_starts.push(range.start);
             failure_count = state.failure.0;
             // The task is woken for a whole batch, unless the read waits for it.
@@ -229,7 +251,7 @@ async fn fill_buffer(version: &Arc<PinnedVersion>, state: &watch::Sender<State>)
     loop {
         let (position, window_end, read_end, needs_bytes) = {
             let state = changes.borrow_and_update();
-            (state.buffer.range.end, state.window_end, state.read_end, state.needs_bytes())
+            (state.buffer.range.end, state.get_window_end(), state.read_end, state.needs_bytes())
         };
         let block_length = BLOCK_BYTES as u64;
         let block_count = window_end.div_ceil(block_length).saturating_sub(position / block_length);
@@ -246,12 +268,13 @@ async fn fill_buffer(version: &Arc<PinnedVersion>, state: &watch::Sender<State>)
         let close_if_idle = |state: &mut State| {
             let is_idle = state.read_end == read_end && state.pending_starts.is_empty();
             if is_idle {
-                state.is_open = false;
+                (state.is_open, state.has_paused) = (false, true);
                 state.buffer.remove_pieces_before(u64::MAX);
             }
             is_idle
         };
-        if timeout(IDLE_STREAM_TIMEOUT, changes.changed()).await.is_err()
+        let idle_timeout = state.borrow().get_idle_timeout();
+        if timeout(idle_timeout, changes.changed()).await.is_err()
             && state.send_if_modified(close_if_idle)
         {
             return Ok(());
@@ -262,6 +285,18 @@ async fn fill_buffer(version: &Arc<PinnedVersion>, state: &watch::Sender<State>)
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn speculative_read_ahead_has_a_short_timeout_and_does_not_outlast_a_pause() {
+        let mut state =
+            State { window: Window { end: 5, speculative_end: 90 }, ..State::default() };
+        assert_eq!(
+            (state.get_window_end(), state.get_idle_timeout()),
+            (90, IDLE_SPECULATION_TIMEOUT)
+        );
+        state.has_paused = true;
+        assert_eq!((state.get_window_end(), state.get_idle_timeout()), (5, IDLE_STREAM_TIMEOUT));
+    }
 
     #[test]
     fn buffer_keeps_no_gap_that_a_waiting_read_has_skipped() {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 
 /// 10 Gbit/s. Bytes that were fetched ahead arrive faster than any further ones would.
-const MAX_RATE: u64 = 1_250_000_000;
+pub(super) const MAX_RATE: u64 = 1_250_000_000;
 /// A sample ends at either of these, so that it spans several reads of a disk.
 const SAMPLE_BYTES: u64 = 128 << 20;
 const SAMPLE_TIME: Duration = Duration::from_secs(1);
