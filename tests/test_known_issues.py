@@ -1,7 +1,6 @@
 """Expected failures for known issues. Only `pytest.fail` is expected, so a failed setup fails."""
 
 import fcntl
-import os
 import subprocess
 from functools import partial
 
@@ -19,16 +18,6 @@ expect_failure = partial(pytest.mark.xfail, strict=True, raises=pytest.fail.Exce
 def check_equal(actual: object, expected: object) -> None:
     if actual != expected:
         pytest.fail(f"expected {expected!r}, got {actual!r}")
-
-
-@expect_failure(reason="disks are not encrypted")
-def test_chunk_files_do_not_contain_the_plaintext(cluster, prefix):
-    content = os.urandom(1 << 20)
-    cluster.run("put", "-", f"/data/{prefix}", input=content)
-    [blob_id] = cluster.get_entry(f"/data/{prefix}")["blobs"]
-    paths = list(cluster.directory.glob(f"peers/*/data/chunks/{blob_id}.*"))
-    assert paths
-    check_equal(any(content[:64] in path.read_bytes() for path in paths), False)
 
 
 @expect_failure(reason="only a mount takes locks")
