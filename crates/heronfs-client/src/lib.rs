@@ -45,6 +45,7 @@
 //! | write | [`put`](Client::put), [`put_file`](Client::put_file), [`put_batch`](Client::put_batch) for many files, [`start_upload`](Client::start_upload) and [`commit`](Client::commit) for separate steps, [`append`](Client::append) |
 //! | browse | [`stat`](Client::stat), [`list`](Client::list), [`list_versions`](Client::list_versions), [`list_volumes`](Client::list_volumes) |
 //! | organize | [`create_directory`](Client::create_directory), [`rename`](Client::rename), [`copy`](Client::copy), [`remove`](Client::remove), [`set_attributes`](Client::set_attributes) |
+//! | freeze and protect | [`create_snapshot`](Client::create_snapshot), [`diff_snapshot`](Client::diff_snapshot), [`restore_snapshot`](Client::restore_snapshot), [`set_protection`](Client::set_protection), [`purge`](Client::purge) |
 //! | administer | [`bootstrap`](Client::bootstrap), [`create_volume`](Client::create_volume), [`check_files`](Client::check_files), [`crawl_ring`](Client::crawl_ring), [`retire_peer`](Client::retire_peer) |
 //!
 //! A path from [`RemotePath::from_node`] denotes one file or directory, wherever another client moves
@@ -64,10 +65,12 @@ mod leases;
 mod lock;
 mod namespace;
 mod progress;
+mod protection;
 mod read;
 mod seeds;
 pub mod sequence;
 mod shared_lookups;
+mod snapshots;
 mod unsettled_requests;
 mod write;
 
@@ -89,9 +92,11 @@ pub use leases::{LEASE_DURATION, Lease};
 pub use lock::{NodeLock, VolumeFence};
 pub use namespace::WriteOptions;
 pub use progress::ProgressSnapshot;
+pub use protection::PurgeSummary;
 pub use read::{File, OpenOptions, PrivateCache, ReadStream, has_same_content};
 pub use seeds::SeedResolver;
 pub use sequence::Splice;
+pub use snapshots::{Difference, RestorationSummary};
 pub use write::{
     BackingFile, DirectoryReservation, NameReservation, PERMISSION_BITS, PutItem, PutSource,
     StoredContent, TreePath, Upload, hash_file, read_attributes,

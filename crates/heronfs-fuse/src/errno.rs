@@ -4,7 +4,7 @@ use std::io;
 
 use fuser::Errno;
 use heronfs_client::{Error, ErrorKind};
-use heronfs_proto::index::IndexError;
+use heronfs_proto::index::{IndexError, WriteRestriction};
 use heronfs_proto::path::PathError;
 
 pub(crate) type Result<T, E = Errno> = std::result::Result<T, E>;
@@ -23,6 +23,12 @@ pub(crate) fn translate_error(error: impl Into<Error>) -> Errno {
         (Error::Index(VersionMismatch { .. } | NoSuchVersion { .. }), _) => Errno::ESTALE,
         (Error::Index(InvalidPath(NameTooLong(_) | PathTooLong(_) | PathTooDeep(_))), _) => {
             Errno::ENAMETOOLONG
+        }
+        (Error::Index(AccessDenied { restriction: Some(restriction), .. }), _) => {
+            match **restriction {
+                WriteRestriction::Snapshot(_) => Errno::EROFS,
+                _ => Errno::EPERM,
+            }
         }
         (Error::Io { cause, .. }, _) if is_out_of_space(cause) => Errno::ENOSPC,
         (_, ErrorKind::NotFound) => Errno::ENOENT,

@@ -2,15 +2,25 @@
 
 use heronfs_proto::index::{
     IndexError, IndexRequest, IndexResponse, MAX_GRANTS, Mutation, Query, Reply, VolumeInfo,
+    WriteRestriction,
 };
 use heronfs_proto::{Access, FeatureLevel, GrantRemoval, Identity, Role};
+use serde::{Deserialize, Serialize};
 
-use crate::Genesis;
 use crate::enrollment::{authorize_enrollment_mutation, authorize_enrollment_query};
-use crate::error::{Result, StorageError, check_argument, check_limit, split_failure};
+use crate::error::{Failure, Result, StorageError, check_argument, check_limit, split_failure};
 use crate::keys;
 use crate::state::{State, Table, WritableState};
 use crate::validation::validate_credential_name;
+use crate::{Genesis, ReplayRules};
+
+/// What the root group knows of a volume's owners, who may tell it the volume's users.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct VolumeOwners {
+    pub names: Vec<String>,
+    /// Whether an owner, and not an administrator, has sent the list of users.
+    pub is_set_by_owner: bool,
+}
 
 fn check_role(identity: &Identity, roles: &[Role]) -> Result<()> {
     if !roles.contains(&identity.role) {
@@ -68,9 +78,41 @@ impl<T: Table> State<T> {
         let volume = self.get_volume()?.name;
         if self.get_access(identity)? < required {
             let (name, volume) = (identity.name.clone(), volume.clone());
-            return Err(IndexError::AccessDenied { name, volume, required }.into());
+            return Err(
+                IndexError::AccessDenied { name, volume, required, restriction: None }.into()
+            );
         }
         Ok(())
+    }
+
+    /// Builds the error for a change that `restriction` forbids.
+    pub fn restrict(&self, restriction: WriteRestriction) -> Failure {
+        let error = self.get_volume().map(|volume| IndexError::AccessDenied {
+            name: self.author.clone().unwrap_or_default(),
+            volume: volume.name.clone(),
+            required: Access::Write,
+            restriction: Some(restriction.into()),
+        });
+        error.unwrap_or_else(|error| error).into()
+    }
+
+    fn is_owner(&self, identity: &Identity) -> Result<bool, StorageError> {
+        Ok(match identity.role {
+            Role::Admin => true,
+            Role::Peer => false,
+            Role::User => self.get(&keys::owners().with_text(&identity.name))?.is_some(),
+        })
+    }
+
+    fn check_owner(&self, identity: &Identity) -> Result<()> {
+        self.check_open()?;
+        match self.is_owner(identity)? {
+            true => Ok(()),
+            false if self.rules < ReplayRules::LEVEL_3 || identity.role != Role::User => {
+                check_role(identity, &[Role::Admin])
+            }
+            false => Err(self.restrict(WriteRestriction::OwnerRequired)),
+        }
     }
 
     fn check_root_group(&self) -> Result<()> {
@@ -104,6 +146,17 @@ impl<T: Table> State<T> {
 
     pub fn authorize_mutation(&self, identity: &Identity, mutation: &Mutation) -> Result<()> {
         match mutation {
+            Mutation::SetVolumeUsers { volume_id, users, owners, .. }
+                if identity.role == Role::User =>
+            {
+                self.check_root_group()?;
+                let recorded = self.get(&keys::volume_owners(*volume_id))?.unwrap_or_default();
+                if !recorded.names.contains(&identity.name) {
+                    return check_role(identity, &[Role::Admin]);
+                }
+                let user_count = users.len().max(owners.len()) as u64;
+                Ok(check_limit("the number of users", user_count, MAX_GRANTS as u64)?)
+            }
             Mutation::CreateVolume { .. }
             | Mutation::MarkVolumeFounded { .. }
             | Mutation::SetVolumeUsers { .. }
@@ -117,11 +170,19 @@ impl<T: Table> State<T> {
                 self.check_root_group()?;
                 authorize_enrollment_mutation(identity, mutation)
             }
-            Mutation::Grant { .. }
-            | Mutation::SetQuota(_)
-            | Mutation::SetRetention(_)
-            | Mutation::ContinueAfter(_)
-            | Mutation::ConfirmRecovery => {
+            Mutation::Grant { user, .. } | Mutation::GrantOwnership { user } => {
+                self.check_owner(identity)?;
+                // It could no longer tell the root group the new list of users.
+                match identity.role == Role::User && identity.name == *user {
+                    true => Err(self.restrict(WriteRestriction::OwnGrant)),
+                    false => Ok(()),
+                }
+            }
+            Mutation::SetRetention(_)
+            | Mutation::DeleteSnapshot { .. }
+            | Mutation::SetProtection { .. }
+            | Mutation::Purge { .. } => self.check_owner(identity),
+            Mutation::SetQuota(_) | Mutation::ContinueAfter(_) | Mutation::ConfirmRecovery => {
                 self.check_open()?;
                 check_role(identity, &[Role::Admin])
             }
@@ -179,9 +240,10 @@ impl<T: Table> State<T> {
     }
 
     pub fn get_volume_info(&self, identity: &Identity) -> Result<VolumeInfo> {
-        let grants = match identity.role {
-            Role::Admin => self.list_values(keys::grants())?,
-            Role::Peer | Role::User => Vec::new(),
+        let is_owner = self.is_owner(identity)?;
+        let (grants, owners) = match is_owner {
+            true => (self.list_values(keys::grants())?, self.list_values(keys::owners())?),
+            false => Default::default(),
         };
         Ok(VolumeInfo {
             name: self.get_volume()?.name.clone(),
@@ -197,13 +259,19 @@ impl<T: Table> State<T> {
             sequence: self.header.sequence,
             changed: self.header.wall_time,
             discarded_until: self.get(&keys::discarded_until())?,
+            is_owner,
+            owners,
+            snapshot_count: self.header.snapshots.count,
+            protection_count: self.header.protection_count,
         })
     }
 }
 
 impl WritableState<'_> {
-    pub fn set_grant(&mut self, user: &str, access: Access) -> Result<()> {
+    pub fn set_grant(&mut self, user: &str, access: Access, is_owner: bool) -> Result<()> {
         validate_credential_name(user)?;
+        let owner_key = keys::owners().with_text(user);
+        if is_owner { self.put(owner_key, &user.to_owned()) } else { self.delete(owner_key) }?;
         let key = keys::grants().with_text(user);
         if access == Access::None {
             return Ok(self.delete(key)?);

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::fmt;
 
-use heronfs_proto::index::{Entry, VersionId};
+use heronfs_proto::index::{Entry, SnapshotId, VersionId};
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -17,19 +17,23 @@ use crate::state::{State, Table, WritableState};
 
 /// No entry has this version, so it marks the encoding of [`Child::Inline`].
 const INLINE_MARKER: VersionId = VersionId(0);
+/// No child has this version either. It marks one whose stamp is not 0. From feature level 3.
+const STAMPED_MARKER: VersionId = VersionId::ROOT_DIRECTORY;
 
 /// The value under a name.
 pub(crate) enum Child {
     /// A directory.
     Reference(VersionId),
-    Inline(Box<Entry>),
+    /// A file or a link, and its [`Node::stamp`].
+    Inline(Box<Entry>, SnapshotId),
 }
 
 impl Serialize for Child {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         match self {
             Self::Reference(version) => version.serialize(serializer),
-            Self::Inline(entry) => (INLINE_MARKER, entry).serialize(serializer),
+            Self::Inline(entry, SnapshotId(0)) => (INLINE_MARKER, entry).serialize(serializer),
+            Self::Inline(entry, stamp) => (STAMPED_MARKER, (entry, stamp)).serialize(serializer),
         }
     }
 }
@@ -46,12 +50,17 @@ impl<'de> Visitor<'de> for ChildVisitor {
     type Value = Child;
 
     fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("a version, or 0 and an entry")
+        formatter.write_str("a version, 0 and an entry, or 1 and an entry with its stamp")
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Child, A::Error> {
         let child = match fields.next_element()? {
-            Some(INLINE_MARKER) => fields.next_element()?.map(Child::Inline),
+            Some(INLINE_MARKER) => {
+                fields.next_element()?.map(|entry| Child::Inline(entry, SnapshotId(0)))
+            }
+            Some(STAMPED_MARKER) => {
+                fields.next_element()?.map(|(entry, stamp)| Child::Inline(entry, stamp))
+            }
             version => version.map(Child::Reference),
         };
         child.ok_or_else(|| A::Error::invalid_length(0, &self))
@@ -71,19 +80,55 @@ impl<T: Table> State<T> {
     pub fn load_child(&self, child: Child) -> Result<Node, StorageError> {
         match child {
             Child::Reference(version) => self.get_required(&keys::node(version)),
-            Child::Inline(entry) => Ok((*entry).into()),
+            Child::Inline(entry, stamp) => Ok(Node { stamp, ..(*entry).into() }),
         }
+    }
+
+    pub fn find_child(&self, parent: VersionId, name: &str) -> Result<Option<Node>> {
+        let child = match self.get(&keys::child(parent, name, false))? {
+            None => self.get(&keys::child(parent, name, true))?,
+            child => child,
+        };
+        Ok(child.map(|child| self.load_child(child)).transpose()?)
+    }
+
+    /// Iterates over the children whose names, with `/` for a directory, start with `name_prefix` and
+    /// sort after `start_after`.
+    pub fn scan_children(
+        &self,
+        parent: VersionId,
+        name_prefix: &str,
+        start_after: &str,
+    ) -> Result<impl Iterator<Item = Result<(String, Node)>> + use<'_, T>> {
+        let start_after = keys::children(parent).with_text(start_after);
+        let children =
+            self.scan(keys::children(parent).with_text(name_prefix), &start_after.bytes)?;
+        Ok(children.map(|item| {
+            let (key, child) = item?;
+            Ok((split_child_key(&key)?.1.to_owned(), self.load_child(child)?))
+        }))
+    }
+
+    /// Returns the parent and the name of a directory, of a current version or of its node.
+    pub fn find_name(&self, version: VersionId) -> Result<Option<(VersionId, String)>> {
+        Ok(match self.get(&keys::directory_name(version))? {
+            None => self.get(&keys::version_name(version))?,
+            name => name,
+        })
     }
 
     pub fn find_subdirectory(&self, parent: VersionId, name: &str) -> Result<Option<VersionId>> {
         Ok(self.get(&keys::child(parent, name, true))?.map(|child| match child {
             Child::Reference(version) => version,
-            Child::Inline(entry) => entry.version,
+            Child::Inline(entry, _) => entry.version,
         }))
     }
 
-    /// Returns a current directory, or a current or retained version.
+    /// Returns a current directory, a current or retained version, or an entry of a snapshot.
     pub fn find_version(&self, version: VersionId) -> Result<Option<Node>> {
+        if self.is_snapshot_number(version) {
+            return Ok(self.find_snapshot_version(version)?.map(Node::from));
+        }
         if let Some((parent, name)) = self.get(&keys::version_name(version))? {
             let node = self.load_child(self.get_required(&keys::child(parent, &name, false))?)?;
             if node.entry.version == version {
@@ -115,7 +160,8 @@ impl WritableState<'_> {
             self.put(keys::node(version), node)?;
             return Ok(self.put(keys::child(parent, name, true), &Child::Reference(version))?);
         }
-        Ok(self.put(keys::child(parent, name, false), &Child::Inline(node.entry.clone().into()))?)
+        let child = Child::Inline(node.entry.clone().into(), node.stamp);
+        Ok(self.put(keys::child(parent, name, false), &child)?)
     }
 
     pub fn delete_child(&mut self, parent: VersionId, name: &str, entry: &Entry) -> Result<()> {

@@ -8,7 +8,7 @@ use heronfs_proto::path::{MAX_PATH_BYTES, VolumePath};
 use heronfs_proto::{FeatureLevel, PeerId};
 
 use crate::ReplayRules;
-use crate::error::{Result, check_argument, check_limit};
+use crate::error::{Failure, Result, check_argument, check_limit};
 use crate::queries::check_reader_level;
 use crate::records::Node;
 use crate::state::WritableState;
@@ -213,6 +213,13 @@ impl WritableState<'_> {
         node: Node,
         attributes: &Attributes,
     ) -> Result<Entry> {
+        let protection = self.check_unprotected(&location.path, &node.entry, self.header.wall_time);
+        if let Err(error) = protection {
+            // A tool that copies a tree again sets the same attributes again.
+            let is_unchanged = apply_attributes(node.entry.clone(), attributes)? == node.entry;
+            let is_refusal = matches!(error, Failure::Refused(_));
+            return if is_unchanged && is_refusal { Ok(node.entry) } else { Err(error) };
+        }
         let (lasting_fields, content_changed) =
             (node.entry.metadata.get_lasting_fields(), node.entry.content_changed());
         let has_new_mode = attributes.mode.is_some_and(|mode| mode != node.entry.mode);
@@ -228,7 +235,7 @@ impl WritableState<'_> {
             }
         }
         self.record_change(&mut node.entry);
-        self.replace_node(location, &node)?;
+        self.replace_node(location, &mut node)?;
         Ok(node.entry)
     }
 
@@ -263,7 +270,7 @@ impl WritableState<'_> {
             let byte_count = location.path.as_str().len();
             self.tighten_subtree_bound(&mut node, byte_count, location.ancestors.len())?;
         }
-        self.link_node(&location, &node)?;
+        self.link_node(&location, &mut node)?;
         self.touch_parent(&source_location)?;
         self.touch_parent(&location)?;
         Ok(node.entry)

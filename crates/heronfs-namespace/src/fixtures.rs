@@ -4,11 +4,15 @@ use heronfs_fixtures::{FixtureFile, Format, generate_samples_at_level};
 use heronfs_proto::consensus::{Configuration, GenesisRecord, LogEntry};
 use heronfs_proto::enrollment::{MachineRecord, TokenRecord};
 use heronfs_proto::index::{
-    IndexError, IndexRequest, MultipartUpload, Part, RenameRecord, Reply, Usage, VolumeRecord,
+    IndexError, IndexRequest, MultipartUpload, Part, ProtectedDirectory, RenameRecord, Reply,
+    Usage, VolumeRecord,
 };
 use heronfs_proto::{ChunkId, ClusterParameters, FeatureLevel, GrantRemoval, SegmentId};
 
+use crate::access::VolumeOwners;
 use crate::block_references::BlockReferences;
+use crate::directory_snapshots::SnapshotRecord;
+use crate::directory_snapshots::preserved::{PreservedEntry, PreservedName};
 use crate::locks::{LockCounters, LockRecord, SessionRecord};
 use crate::migration::log;
 use crate::name_reservations::NameReservation;
@@ -65,6 +69,8 @@ fn extensible_types_match_the_encoded_fixtures() {
         file.check_type::<Command>("Command", is_stored);
         file.check_type::<(MachineRecord, TokenRecord)>("Enrollment", is_stored);
         file.check_type::<RenameRecord>("RenameRecord", is_stored);
+        file.check_type::<(SnapshotRecord, PreservedEntry, PreservedName)>("Snapshots", is_stored);
+        file.check_type::<(ProtectedDirectory, VolumeOwners)>("Protection", is_stored);
         check_records(&mut file);
         file.assert_compatible();
     }

@@ -4,11 +4,12 @@ use std::marker::PhantomData;
 
 use heronfs_proto::index::{
     DeletedVolume, Entry, HoldId, IndexError, LockId, LockMode, LockSessionId, MultipartId, NodeId,
-    RenameRecord, Reply, UnixTime, VersionId, VolumeRecord,
+    ProtectedDirectory, RenameRecord, Reply, UnixTime, VersionId, VolumeRecord,
 };
 use heronfs_proto::path::{Name, VolumePath};
 use heronfs_proto::{Access, BlobId, FeatureLevel, Hash, PeerId, VolumeId};
 
+use crate::access::VolumeOwners;
 use crate::block_references::BlockReferences;
 use crate::children::Child;
 use crate::locks::{LockCounters, LockRecord, SessionRecord};
@@ -52,7 +53,8 @@ impl<V> Key<V> {
 /// A queue of items with the time that orders them.
 pub(crate) type QueueKey<Item> = Key<(IndexTime, Item)>;
 
-fn from_tag<V>(tag: u8) -> Key<V> {
+/// The tags 120 to 128 are in [`crate::directory_snapshots::keys`].
+pub(crate) fn from_tag<V>(tag: u8) -> Key<V> {
     Key::from_bytes(vec![tag])
 }
 
@@ -410,4 +412,23 @@ pub(crate) fn expired_lock(node_id: NodeId) -> Key<LockId> {
 /// The prefix of the keys of [`crate::enrollment`].
 pub(crate) fn enrollment<V>() -> Key<V> {
     from_tag(110)
+}
+
+/// It is also the prefix of the keys of the protected directories below `directory`.
+pub(crate) fn protection(directory: &VolumePath) -> Key<ProtectedDirectory> {
+    from_tag(130).with_text(directory.as_str()).with_text(if directory.is_root() {
+        ""
+    } else {
+        "/"
+    })
+}
+
+/// The users with a grant who are owners.
+pub(crate) fn owners() -> Key<String> {
+    from_tag(131)
+}
+
+/// The owners in the record of [`volume_users`], if it has or has had any.
+pub(crate) fn volume_owners(volume_id: VolumeId) -> Key<VolumeOwners> {
+    from_tag(132).with_wide_number(volume_id.0)
 }

@@ -2,30 +2,43 @@
 
 use heronfs_proto::codec::measure_encoded_size;
 use heronfs_proto::index::{
-    IndexError, ListedEntry, ListedVersion, MAX_PAGE_BYTES, MAX_PAGE_LENGTH, Page, RetiredEntry,
-    VersionCursor, VersionId,
+    Entry, IndexError, ListedEntry, ListedVersion, MAX_PAGE_BYTES, MAX_PAGE_LENGTH, Page,
+    RetiredEntry, VersionCursor, VersionId,
 };
 use heronfs_proto::path::VolumePath;
 use serde::Serialize;
 
-use crate::children::split_child_key;
 use crate::error::{Result, StorageError};
 use crate::keys::{self, Key};
 use crate::records::Node;
 use crate::state::{State, Table};
 
-struct PageBuilder<Item, Cursor> {
+/// A page ends after this many records that give it no item, which bounds the work of a query.
+const MAX_SKIPPED_COUNT: usize = 8192;
+
+/// The names of a directory, with `/` for a subdirectory. One that a snapshot lacks has no entry.
+pub(crate) type ChildItems<'a> = Box<dyn Iterator<Item = Result<(String, Option<Entry>)>> + 'a>;
+
+pub(crate) struct PageBuilder<Item, Cursor> {
     items: Vec<Item>,
     last_cursor: Option<Cursor>,
     limit: usize,
     byte_count: usize,
+    skipped_count: usize,
     is_truncated: bool,
 }
 
 impl<Item: Serialize, Cursor> PageBuilder<Item, Cursor> {
-    fn new(limit: u32) -> Self {
+    pub fn new(limit: u32) -> Self {
         let limit = (limit as usize).clamp(1, MAX_PAGE_LENGTH);
-        Self { items: Vec::new(), last_cursor: None, limit, byte_count: 0, is_truncated: false }
+        Self {
+            items: Vec::new(),
+            last_cursor: None,
+            limit,
+            byte_count: 0,
+            skipped_count: 0,
+            is_truncated: false,
+        }
     }
 
     /// Adds `item`, or marks the page as truncated if it is full.
@@ -36,6 +49,21 @@ impl<Item: Serialize, Cursor> PageBuilder<Item, Cursor> {
             self.items.push(item);
             self.last_cursor = Some(cursor);
         }
+    }
+
+    /// Like [`Self::push`]. Without an item, it only moves the cursor.
+    pub fn push_optional(&mut self, cursor: Cursor, item: Option<Item>) {
+        let Some(item) = item else {
+            self.skipped_count += 1;
+            (self.last_cursor, self.is_truncated) =
+                (Some(cursor), self.skipped_count >= MAX_SKIPPED_COUNT);
+            return;
+        };
+        self.push(cursor, item);
+    }
+
+    pub fn is_truncated(&self) -> bool {
+        self.is_truncated
     }
 
     fn extend<V>(
@@ -52,7 +80,7 @@ impl<Item: Serialize, Cursor> PageBuilder<Item, Cursor> {
         Ok(())
     }
 
-    fn finish(self) -> Page<Item, Cursor> {
+    pub fn finish(self) -> Page<Item, Cursor> {
         Page { items: self.items, next: self.last_cursor.filter(|_| self.is_truncated) }
     }
 }
@@ -86,22 +114,32 @@ impl<T: Table> Walk<'_, T> {
         start_after: &str,
     ) -> Result<()> {
         let state = self.state;
+        let is_in_snapshot = state.is_snapshot_number(directory);
         if self.is_recursive
             && let Some((name, rest)) = start_after.split_once('/')
             && name.starts_with(name_prefix)
-            && let Some(child) = state.find_subdirectory(directory, name)?
+            && let Some(child) = match is_in_snapshot {
+                true => state.find_snapshot_subdirectory(directory, name)?,
+                false => state.find_subdirectory(directory, name)?,
+            }
         {
             self.visit(child, &format!("{directory_key}{name}/"), "", rest)?;
         }
-        let start_after = keys::children(directory).with_text(start_after);
-        let mut children =
-            state.scan(keys::children(directory).with_text(name_prefix), &start_after.bytes)?;
+        let mut children: ChildItems = if is_in_snapshot {
+            state.scan_snapshot_children(directory, name_prefix, start_after)?
+        } else {
+            let children = state.scan_children(directory, name_prefix, start_after)?;
+            Box::new(children.map(|item| item.map(|(name, node)| (name, Some(node.entry)))))
+        };
         while !self.page.is_truncated
-            && let Some((key, child)) = children.next().transpose()?
+            && let Some((mut key, entry)) = children.next().transpose()?
         {
-            let key = [directory_key, split_child_key(&key)?.1].concat();
+            key.insert_str(0, directory_key);
+            let Some(entry) = entry else {
+                self.page.push_optional(key, None);
+                continue;
+            };
             let path = self.top.join(key.trim_end_matches('/'))?;
-            let entry = state.load_child(child)?.entry;
             let version = entry.version;
             self.page.push(key.clone(), ListedEntry { path, entry });
             if self.is_recursive && key.ends_with('/') {
@@ -121,11 +159,8 @@ impl<T: Table> State<T> {
         is_recursive: bool,
         limit: u32,
     ) -> Result<Page<ListedEntry, String>> {
-        let (location, Node { entry, .. }) = self.resolve_path(top)?;
+        let (location, Node { entry, .. }) = self.resolve_directory(top)?;
         let top = &location.path;
-        if !entry.is_directory() {
-            return Err(self.refuse(IndexError::NotADirectory, top));
-        }
         let mut walk = Walk { state: self, top, is_recursive, page: PageBuilder::new(limit) };
         if !name_prefix.contains('/') {
             walk.visit(entry.version, "", name_prefix, start_after)?;
@@ -155,6 +190,7 @@ impl<T: Table> State<T> {
                     entry,
                     retired: None,
                     retired_sequence: 0,
+                    retired_by: None,
                     shared_second,
                 },
             );
@@ -170,6 +206,7 @@ impl<T: Table> State<T> {
                     entry,
                     retired: Some(retirement.time),
                     retired_sequence: sequence,
+                    retired_by: retirement.author,
                     shared_second: None,
                 },
             )?;

@@ -1,9 +1,11 @@
 //! Dispatch of the mutations of a batch.
 
-use heronfs_proto::Identity;
 use heronfs_proto::codec::measure_encoded_size;
 use heronfs_proto::index::{IndexError, MAX_PAGE_BYTES, Mutation, Outcome};
+use heronfs_proto::{Access, Identity, Role};
 
+use crate::ReplayRules;
+use crate::access::VolumeOwners;
 use crate::error::{Result, StorageError, check_limit};
 use crate::state::WritableState;
 
@@ -19,10 +21,12 @@ impl WritableState<'_> {
     ) -> Result<Vec<Result<Outcome, IndexError>>, StorageError> {
         let mut outcomes = Vec::with_capacity(mutations.len());
         let mut reply_bytes = 0;
+        self.author = (self.rules >= ReplayRules::LEVEL_3).then(|| identity.name.clone());
         for mutation in mutations {
             let outcome = self.run_atomically(|state| {
                 check_limit("the size of the batch's reply", reply_bytes, MAX_PAGE_BYTES as u64)?;
                 state.authorize_mutation(identity, mutation)?;
+                state.check_snapshots_unchanged(mutation)?;
                 state.mutate_within_quota(|state| state.apply_mutation(identity, mutation))
             })?;
             if matches!((mutation, &outcome), (Mutation::RequireLock(_), Err(_))) {
@@ -94,7 +98,22 @@ impl WritableState<'_> {
             Mutation::AbortMultipart { path, upload_id } => {
                 self.delete_multipart(&self.get_multipart(path, *upload_id)?).and(DONE)
             }
-            Mutation::Grant { user, access } => self.set_grant(user, *access).and(DONE),
+            Mutation::Grant { user, access } => self.set_grant(user, *access, false).and(DONE),
+            Mutation::GrantOwnership { user } => {
+                self.set_grant(user, Access::Write, true).and(DONE)
+            }
+            Mutation::CreateSnapshot { directory, name } => {
+                self.create_snapshot(directory, name).map(Outcome::Snapshot)
+            }
+            Mutation::DeleteSnapshot { directory, name } => {
+                self.delete_snapshot(directory, name).and(DONE)
+            }
+            Mutation::SetProtection { directory, protection } => {
+                self.set_protection(directory, *protection).and(DONE)
+            }
+            Mutation::Purge { path, start_after } => {
+                self.purge_versions(path, start_after.as_ref())
+            }
             Mutation::SetQuota(quota_bytes) => {
                 self.header.quota_bytes = *quota_bytes;
                 DONE
@@ -114,8 +133,12 @@ impl WritableState<'_> {
                 self.create_volume(name, *volume_id, voters).map(Outcome::Volume)
             }
             Mutation::MarkVolumeFounded { name } => self.mark_volume_founded(name).and(DONE),
-            Mutation::SetVolumeUsers { name, volume_id, sequence, users } => {
-                self.set_volume_users(name, *volume_id, *sequence, users).and(DONE)
+            Mutation::SetVolumeUsers { name, volume_id, sequence, users, owners } => {
+                let owners = VolumeOwners {
+                    names: owners.clone(),
+                    is_set_by_owner: identity.role == Role::User,
+                };
+                self.set_volume_users(name, *volume_id, *sequence, users, owners).and(DONE)
             }
             Mutation::CloseVolume(volume_id) => self.close_volume(*volume_id).map(Outcome::Closed),
             Mutation::DeleteVolume { name, volume } => self.delete_volume(name, *volume).and(DONE),

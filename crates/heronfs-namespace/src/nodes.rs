@@ -23,10 +23,10 @@ impl<T: Table> State<T> {
             return Err(IndexError::Unavailable("its state is being upgraded".into()).into());
         }
         let version = path.anchor().first_version();
-        let link = match self.get(&keys::directory_name(version))? {
-            None => self.get(&keys::version_name(version))?,
-            link => link,
-        };
+        if self.is_snapshot_number(version) {
+            return Ok(Cow::Owned(self.resolve_snapshot_node(path.anchor())?.join(path.as_str())?));
+        }
+        let link = self.find_name(version)?;
         let (mut directory, name) = link.ok_or(IndexError::NoSuchNode(path.anchor()))?;
         let mut names = vec![name];
         while directory != VersionId::ROOT_DIRECTORY {

@@ -127,6 +127,24 @@ impl<T: Table> State<T> {
             Query::CountDiscardableBytes { limit_bytes } => {
                 Reply::ByteCount(self.count_discardable_bytes(*limit_bytes)?)
             }
+            Query::ListSnapshots { directory, is_recursive, start_after, limit } => {
+                let start_after = start_after.unwrap_or_default();
+                Reply::Snapshots(self.list_snapshots(
+                    directory,
+                    *is_recursive,
+                    start_after,
+                    *limit,
+                )?)
+            }
+            Query::ListPreservedFiles { directory, start_after, limit } => Reply::PreservedFiles(
+                self.list_preserved_files(directory, start_after.as_ref(), *limit)?,
+            ),
+            Query::ListProtections { path, start_after, limit } => {
+                Reply::Protections(self.list_protections(path, start_after.as_ref(), *limit)?)
+            }
+            Query::CheckChange { path, time } => {
+                self.check_change(path, *time).map(|()| Reply::Done)?
+            }
             Query::GetVolumeInfo => Reply::VolumeInfo(self.get_volume_info(identity)?),
             Query::ListParts { path, upload_id, start_after, limit } => {
                 Reply::Parts(self.list_parts(path, *upload_id, *start_after, *limit)?)

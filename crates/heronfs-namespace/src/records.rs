@@ -7,10 +7,11 @@ use heronfs_proto::PeerId;
 use heronfs_proto::codec::Since;
 use heronfs_proto::index::{
     Attributes, BlobExtent, BlobKey, DEFAULT_RETENTION, Entry, MultipartUpload, Part, Retirement,
-    UnixTime, Usage, VersionId,
+    SnapshotId, UnixTime, Usage, VersionId,
 };
 use serde::{Deserialize, Serialize};
 
+use crate::directory_snapshots::SnapshotCounters;
 use crate::epochs::EpochBlobs;
 use crate::generations::GenerationStart;
 use crate::migration::StoredNodeStatus;
@@ -56,6 +57,10 @@ pub(crate) struct Header {
     pub min_rules: ReplayRules,
     #[serde(default, with = "Since::<3>")]
     pub generation_start: Option<GenerationStart>,
+    #[serde(default, with = "Since::<3>")]
+    pub snapshots: SnapshotCounters,
+    #[serde(default, with = "Since::<3>")]
+    pub protection_count: u64,
 }
 
 impl Header {
@@ -76,6 +81,8 @@ impl Header {
             usage: Usage::default(),
             min_rules: ReplayRules::default(),
             generation_start: None,
+            snapshots: SnapshotCounters::default(),
+            protection_count: 0,
         }
     }
 
@@ -97,6 +104,9 @@ pub(crate) struct Node {
     pub entry: Entry,
     pub subtree: SubtreeBound,
     pub status: NodeStatus,
+    /// The latest snapshot when the entry got its name and its state. Only later ones can show it.
+    #[serde(default, with = "Since::<3>")]
+    pub stamp: SnapshotId,
 }
 
 impl Node {
@@ -110,7 +120,12 @@ impl Node {
 
 impl From<Entry> for Node {
     fn from(entry: Entry) -> Self {
-        Self { entry, subtree: SubtreeBound::default(), status: NodeStatus::Current }
+        Self {
+            entry,
+            subtree: SubtreeBound::default(),
+            status: NodeStatus::Current,
+            stamp: SnapshotId(0),
+        }
     }
 }
 

@@ -71,7 +71,7 @@ impl WritableState<'_> {
             {
                 self.retain_marker(&location, entry)?;
                 node.entry.metadata = entry.metadata.get_lasting_fields();
-                self.replace_node(&location, &node)?;
+                self.replace_node(&location, &mut node)?;
                 return Ok(Outcome::Removed { entry_count: 0, is_complete: true });
             }
             RemoveMode::Object { is_directory: true }
@@ -86,7 +86,7 @@ impl WritableState<'_> {
                         .update_recorded(|it| it.marker_removed = Some(self.header.wall_time));
                 }
                 self.set_implicit(&mut node.entry, true);
-                self.replace_node(&location, &node)?;
+                self.replace_node(&location, &mut node)?;
                 return Ok(Outcome::Removed { entry_count: 0, is_complete: true });
             }
             RemoveMode::Object { is_directory } => {
@@ -95,7 +95,9 @@ impl WritableState<'_> {
             RemoveMode::File => self.check_removable(path, entry, false)?,
             RemoveMode::EmptyDirectory => self.check_removable(path, entry, true)?,
             RemoveMode::Single => self.check_removable(path, entry, entry.is_directory())?,
-            RemoveMode::Recursive | RemoveMode::EmptyTree => {}
+            RemoveMode::Recursive | RemoveMode::EmptyTree => {
+                self.check_no_contained_protection(path)?
+            }
         }
         let mut entry_count = 0;
         let cause = match mode {
@@ -179,6 +181,7 @@ impl WritableState<'_> {
             && let Some(node) = self.find_node(&parent)?
             && node.entry.is_implicit()
             && self.is_unused_directory(&node.entry)?
+            && self.find_contained_protection(&parent.path)?.is_none()
         {
             self.delete_entry(&parent, node, RetirementCause::Removal)?;
             self.touch_parent(&parent)?;

@@ -7,7 +7,7 @@ use heronfs_proto::index::{
 };
 
 use crate::error::{Result, StorageError};
-use crate::keys;
+use crate::keys::{self, QueueKey};
 use crate::name_reservations::RECORD_LIFETIME;
 use crate::records::{MAX_CLOCK_STEP, Node, NodeStatus};
 use crate::state::{State, Table, WritableState};
@@ -55,6 +55,7 @@ impl<T: Table> State<T> {
             // A disk image of a new volume must not look like one that has issued no number.
             || command.proposer.is_some() && self.header.generation_start.is_none()
             || self.is_lock_maintenance_due(clock)?
+            || self.has_deleted_snapshots()?
             || command.elapsed.is_some() && self.is_quota_maintenance_due(clock)?
             || deadlines.into_iter().flatten().any(|deadline| is_tick_due || deadline <= clock))
     }
@@ -65,7 +66,10 @@ impl WritableState<'_> {
     pub fn build_retirement(&self, location: &Location, cause: RetirementCause) -> Retirement {
         let cause =
             if self.rules > ReplayRules::FORMAT_2 { cause } else { RetirementCause::Removal };
-        Retirement::new(location.path.clone(), self.header.wall_time, cause)
+        Retirement {
+            author: self.author.as_deref().map(Box::from),
+            ..Retirement::new(location.path.clone(), self.header.wall_time, cause)
+        }
     }
 
     /// Retains `node`, a version or a directory that has lost its name.
@@ -114,7 +118,17 @@ impl WritableState<'_> {
         if retired.add_duration(min_age) > self.header.clock {
             return Ok(false);
         }
-        let RetiredEntry { entry, retirement, .. } = self.get_retired_entry(version)?;
+        self.discard_version(key, self.get_retired_entry(version)?)?;
+        Ok(true)
+    }
+
+    /// Destroys the retained version `retired`, whose item in the retention queue is `key`.
+    pub fn discard_version(
+        &mut self,
+        key: QueueKey<VersionId>,
+        retired: RetiredEntry,
+    ) -> Result<()> {
+        let RetiredEntry { entry, retirement, .. } = retired;
         self.header.usage.retained_version_count -= u64::from(!entry.is_directory());
         self.uncount_version(&key, &entry)?;
         self.delete(key)?;
@@ -124,7 +138,7 @@ impl WritableState<'_> {
             self.record_discard(retirement.time)?;
         }
         self.spend_work(1);
-        Ok(true)
+        Ok(())
     }
 
     /// Cuts retention short, oldest first, until the volume stores at most `target_bytes`.
@@ -181,6 +195,6 @@ impl WritableState<'_> {
         while self.work_budget > 0 && self.expire_previous_content()? {
             self.spend_work(1);
         }
-        Ok(())
+        self.release_deleted_snapshots()
     }
 }

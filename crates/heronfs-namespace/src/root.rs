@@ -5,6 +5,7 @@ use heronfs_proto::path::Name;
 use heronfs_proto::{Contact, FeatureLevel, Identity, RingKey, Role, VolumeId};
 use redb::ReadTransaction;
 
+use crate::access::VolumeOwners;
 use crate::error::{Result, StorageError, check_argument, check_limit};
 use crate::keys;
 use crate::listing::collect_page;
@@ -106,7 +107,7 @@ impl WritableState<'_> {
         };
         self.put(key, &record)?;
         if self.rules > ReplayRules::FORMAT_2 {
-            self.set_volume_users(name, volume_id, 0, &[])?;
+            self.set_volume_users(name, volume_id, 0, &[], VolumeOwners::default())?;
         }
         Ok(record)
     }
@@ -117,11 +118,18 @@ impl WritableState<'_> {
         volume_id: VolumeId,
         sequence: u64,
         users: &[String],
+        owners: VolumeOwners,
     ) -> Result<()> {
-        let key = keys::volume_users(volume_id);
-        let is_latest = self.get(&key)?.is_none_or(|(recorded, _)| recorded < sequence);
+        let (key, owners_key) = (keys::volume_users(volume_id), keys::volume_owners(volume_id));
+        let previous_owners = self.get(&owners_key)?.unwrap_or_default();
+        // An owner could state any sequence number, so that never stops an administrator.
+        let is_latest = self.get(&key)?.is_none_or(|(recorded, _)| recorded < sequence)
+            || previous_owners.is_set_by_owner && !owners.is_set_by_owner;
         if is_latest && self.get_volume_record(name)?.volume_id == volume_id {
             self.put(key, &(sequence, users.to_vec()))?;
+            if owners != previous_owners {
+                self.put(owners_key, &owners)?;
+            }
         }
         Ok(())
     }

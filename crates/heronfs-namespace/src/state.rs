@@ -34,6 +34,8 @@ pub(crate) struct State<T> {
     pub work_budget: usize,
     /// The rules of the command. In a query they are [`Header::min_rules`].
     pub rules: ReplayRules,
+    /// From level 3, the name of the credential whose mutations are being applied.
+    pub author: Option<String>,
     /// The previous value of each key that the command has written, oldest first.
     undo_log: Vec<(Vec<u8>, Option<Vec<u8>>)>,
 }
@@ -83,6 +85,7 @@ impl<T: Table> State<T> {
             rules: header.min_rules,
             header,
             work_budget: WORK_BUDGET,
+            author: None,
             undo_log: Vec::new(),
         }
     }

@@ -9,7 +9,7 @@ use crate::records::{Node, SubtreeBound};
 use crate::state::WritableState;
 
 /// Reading this many entries costs one unit of the work budget.
-const ENTRIES_PER_WORK_UNIT: usize = 64;
+pub(crate) const ENTRIES_PER_WORK_UNIT: usize = 64;
 
 impl WritableState<'_> {
     /// Measures the bound of `node` again if it would refuse a path of `byte_count` and `depth`.

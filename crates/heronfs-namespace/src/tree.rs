@@ -5,7 +5,6 @@ use heronfs_proto::index::{
 };
 use heronfs_proto::path::{VolumePath, validate_path_size};
 
-use crate::children::Child;
 use crate::error::{Failure, Result};
 use crate::keys;
 use crate::records::{Node, SubtreeBound};
@@ -14,7 +13,8 @@ use crate::state::{State, Table, WritableState};
 /// A path from the root directory whose parent directories all exist.
 pub(crate) struct Location {
     pub path: VolumePath,
-    /// The directories from the root to the parent; empty for the root directory itself.
+    /// The directories from the root to the parent; empty for the root directory itself, and in a
+    /// snapshot.
     pub ancestors: Vec<VersionId>,
 }
 
@@ -72,20 +72,25 @@ impl<T: Table> State<T> {
     }
 
     pub fn find_node(&self, location: &Location) -> Result<Option<Node>> {
-        let child = match location.split_name() {
-            Err(_) => Some(Child::Reference(VersionId::ROOT_DIRECTORY)),
-            Ok((directory, name)) => match self.get(&keys::child(directory, name, false))? {
-                None => self.get(&keys::child(directory, name, true))?,
-                child => child,
-            },
-        };
-        Ok(child.map(|child| self.load_child(child)).transpose()?)
+        match location.split_name() {
+            Err(_) => Ok(Some(self.get_required(&keys::node(VersionId::ROOT_DIRECTORY))?)),
+            Ok((directory, name)) => self.find_child(directory, name),
+        }
     }
 
     /// Returns the entry at `path`, or `None` if it or a parent is missing or a parent is a file.
     pub fn find_entry(&self, path: &VolumePath) -> Result<Option<(Location, Node)>> {
         let path = self.resolve_anchor(path)?;
-        let location = self.descend(&path)?;
+        let Some(entry) = self.find_snapshot_entry(&path)? else {
+            return self.find_current_entry(&path);
+        };
+        let location = Location { path: path.into_owned(), ancestors: Vec::new() };
+        Ok(entry.map(|entry| (location, entry.into())))
+    }
+
+    /// Like [`Self::find_entry`], for a path from the root. It does not look into snapshots.
+    pub fn find_current_entry(&self, path: &VolumePath) -> Result<Option<(Location, Node)>> {
+        let location = self.descend(path)?;
         if location.path != *path {
             return Ok(None);
         }
@@ -95,6 +100,14 @@ impl<T: Table> State<T> {
     pub fn resolve_path(&self, path: &VolumePath) -> Result<(Location, Node)> {
         let path = self.resolve_anchor(path)?;
         self.find_entry(&path)?.ok_or_else(|| self.refuse(IndexError::NotFound, &path))
+    }
+
+    pub fn resolve_directory(&self, path: &VolumePath) -> Result<(Location, Node)> {
+        let (location, node) = self.resolve_path(path)?;
+        if !node.entry.is_directory() {
+            return Err(self.refuse(IndexError::NotADirectory, &location.path));
+        }
+        Ok((location, node))
     }
 
     /// Returns the current entry at `path`, or the current or retained `version` of `path`.
@@ -179,8 +192,8 @@ impl WritableState<'_> {
         usage.file_count += u64::from(!entry.is_directory());
         usage.file_bytes =
             usage.file_bytes.saturating_add(if entry.is_file() { entry.size } else { 0 });
-        let node = Node::from(entry);
-        self.link_node(location, &node)?;
+        let mut node = Node::from(Entry { author: self.author.as_deref().map(Box::from), ..entry });
+        self.link_node(location, &mut node)?;
         Ok(node.entry)
     }
 
@@ -198,6 +211,9 @@ impl WritableState<'_> {
     /// Removes `node` from `location` and from the usage. The caller retains or destroys it.
     pub fn detach_entry(&mut self, location: &Location, node: &Node) -> Result<()> {
         self.unlink_node(location, node)?;
+        if node.entry.is_directory() {
+            self.detach_snapshots(node.entry.version, &location.path)?;
+        }
         let (usage, entry) = (&mut self.header.usage, &node.entry);
         usage.directory_count -= u64::from(entry.is_directory());
         usage.file_count -= u64::from(!entry.is_directory());
@@ -207,7 +223,7 @@ impl WritableState<'_> {
     }
 
     /// Stores `node` at `location`, and raises the subtree bounds of its ancestors.
-    pub fn link_node(&mut self, location: &Location, node: &Node) -> Result<()> {
+    pub fn link_node(&mut self, location: &Location, node: &mut Node) -> Result<()> {
         let (parent, name) = location.split_name()?;
         let mut bound = node.subtree;
         validate_path_size(
@@ -215,6 +231,7 @@ impl WritableState<'_> {
             location.ancestors.len() + bound.depth,
         )?;
         self.record_change_second()?;
+        node.stamp = self.header.snapshots.latest;
         self.put_child(parent, name, node)?;
         for (&version, name) in location.ancestors.iter().rev().zip(location.path.names().rev()) {
             let mut ancestor = self.get_required(&keys::node(version))?;
@@ -234,13 +251,17 @@ impl WritableState<'_> {
     /// Removes the name of `node` from its parent.
     pub fn unlink_node(&mut self, location: &Location, node: &Node) -> Result<()> {
         let (parent, name) = location.split_name()?;
+        self.check_unlinkable(location, &node.entry)?;
+        self.preserve_entry(location)?;
         self.record_previous_content(location, &node.entry)?;
         self.delete_child(parent, name, &node.entry)
     }
 
     /// Replaces the record of the entry at `location` with `node`, which has the same version.
-    pub fn replace_node(&mut self, location: &Location, node: &Node) -> Result<()> {
+    pub fn replace_node(&mut self, location: &Location, node: &mut Node) -> Result<()> {
         self.record_change_second()?;
+        self.preserve_entry(location)?;
+        node.stamp = self.header.snapshots.latest;
         if node.entry.is_directory() {
             return Ok(self.put(keys::node(node.entry.version), node)?);
         }
@@ -253,6 +274,12 @@ impl WritableState<'_> {
         let (parent, _) = location.split_name()?;
         let mut node = self.get_required(&keys::node(parent))?;
         if node.entry.modified != self.header.wall_time {
+            if node.stamp != self.header.snapshots.latest
+                && let Some(parent_location) = location.get_parent()
+            {
+                self.preserve_entry(&parent_location)?;
+                node.stamp = self.header.snapshots.latest;
+            }
             node.entry.modified = self.header.wall_time;
             self.record_change(&mut node.entry);
             self.put(keys::node(parent), &node)?;

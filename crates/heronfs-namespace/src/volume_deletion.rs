@@ -1,15 +1,17 @@
 //! The deletion of a volume: its own group closes it, and the root group then records that.
 
 use heronfs_proto::VolumeId;
-use heronfs_proto::index::{DeletedVolume, IndexError, UPLOAD_TIMEOUT, Usage};
+use heronfs_proto::index::{DeletedVolume, IndexError, UPLOAD_TIMEOUT};
 use heronfs_proto::path::Name;
 
 use crate::error::{Result, check_argument};
 use crate::keys;
+use crate::records::Header;
 use crate::state::{State, Table, WritableState};
 
-/// Returns what a volume with `usage` still contains, or `None` if it is empty.
-fn describe_contents(usage: Usage) -> Option<String> {
+/// Returns what a volume with `header` still contains, or `None` if it is empty.
+fn describe_contents(header: &Header) -> Option<String> {
+    let usage = header.usage;
     let minutes = UPLOAD_TIMEOUT.as_secs() / 60;
     let counts = [
         (usage.file_count + usage.directory_count, "files or directories".to_owned()),
@@ -17,6 +19,8 @@ fn describe_contents(usage: Usage) -> Option<String> {
             usage.retained_version_count,
             "retained versions, which a retention of 0s discards".to_owned(),
         ),
+        (header.snapshots.count, "snapshots".to_owned()),
+        (header.protection_count, "protected directories".to_owned()),
         (usage.multipart_upload_count, "incomplete multipart uploads".to_owned()),
         (
             usage.pending_upload_count,
@@ -48,7 +52,7 @@ impl WritableState<'_> {
         if self.header.retention.is_zero() {
             self.expire_records()?;
         }
-        if let Some(contents) = describe_contents(self.header.usage) {
+        if let Some(contents) = describe_contents(&self.header) {
             return Err(IndexError::VolumeNotEmpty { name, contents }.into());
         }
         let last_id = self.header.last_id.max(self.header.sequence + 1);
@@ -62,6 +66,7 @@ impl WritableState<'_> {
         if self.get(&key)?.is_some_and(|record| record.volume_id == volume.volume_id) {
             self.delete(key)?;
             self.delete(keys::volume_users(volume.volume_id))?;
+            self.delete(keys::volume_owners(volume.volume_id))?;
             self.put(keys::deleted_volume(volume.volume_id), &volume)?;
             self.put(keys::last_deleted_volume(name), &volume)?;
         }

@@ -31,9 +31,17 @@ fn has_level_2_mutation(request: &IndexRequest) -> bool {
 
 fn is_level_3_request(request: &IndexRequest) -> bool {
     match request {
-        IndexRequest::Mutate { mutations, .. } => {
-            mutations.iter().any(|mutation| matches!(mutation, Mutation::Enrollment(_)))
-        }
+        IndexRequest::Mutate { mutations, .. } => mutations.iter().any(|mutation| {
+            matches!(
+                mutation,
+                Mutation::Enrollment(_)
+                    | Mutation::GrantOwnership { .. }
+                    | Mutation::CreateSnapshot { .. }
+                    | Mutation::DeleteSnapshot { .. }
+                    | Mutation::SetProtection { .. }
+                    | Mutation::Purge { .. }
+            )
+        }),
         request => matches!(request, IndexRequest::Upload(UploadRequest::BeginPacked { .. })),
     }
 }

@@ -11,8 +11,10 @@ mod metadata;
 mod mutation;
 mod node;
 mod parts;
+mod protection;
 mod query;
 mod slice;
+mod snapshot;
 mod striping;
 
 pub use blob_key::*;
@@ -24,9 +26,11 @@ pub use lock::*;
 pub use metadata::*;
 pub use mutation::*;
 pub use node::*;
+pub use protection::*;
 pub use query::*;
 use serde::{Deserialize, Serialize};
 pub use slice::*;
+pub use snapshot::*;
 pub use striping::*;
 
 use crate::path::Name;
@@ -294,4 +298,10 @@ pub enum Reply {
     Renames(Page<RenameRecord, VersionCursor>),
     /// Tokens or machines.
     Enrollment(crate::enrollment::EnrollmentReply),
+    /// A page of snapshots.
+    Snapshots(Page<Snapshot, SnapshotId>),
+    /// A page of the files that only snapshots have.
+    PreservedFiles(Page<ListedEntry, VersionCursor>),
+    /// A page of protected directories.
+    Protections(Page<ProtectedDirectory, crate::path::VolumePath>),
 }

@@ -98,6 +98,9 @@ pub fn describe_entry(path: &RemotePath, entry: &Entry) -> Value {
         "modified": format_time(entry.modified),
         "created": format_time(entry.created),
     });
+    if let Some(author) = entry.author.as_deref() {
+        record["author"] = author.into();
+    }
     match &entry.kind {
         EntryKind::File | EntryKind::SplicedFile { .. } => {
             record["blobs"] = entry.blobs.iter().map(|blob| blob.blob_id.to_string()).collect();

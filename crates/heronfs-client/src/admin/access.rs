@@ -12,7 +12,7 @@ use heronfs_proto::index::{Mutation, Query, Reply, VolumeInfo, VolumeRecord};
 use heronfs_proto::path::Name;
 use heronfs_proto::{
     Access, BootTime, Contact, FeatureLevel, GrantRemoval, MIN_COPIES, MachineName, Revocations,
-    RingKey,
+    RingKey, Role,
 };
 use heronfs_routing::Group;
 
@@ -32,6 +32,25 @@ impl Client {
     /// Sets the access of every user credential named `user` to `volume`. If that takes access away,
     /// holders and sharing readers refuse the user's earlier capabilities within 60 s.
     pub async fn grant_access(&self, volume: &Name, user: &str, access: Access) -> Result<()> {
+        self.set_grant(volume, user, access, Mutation::Grant { user: user.to_owned(), access })
+            .await
+    }
+
+    /// Gives `user` write access to `volume`, and lets it manage the grants, snapshots, protection and
+    /// retention, but not the quota. [`Self::grant_access`] ends that.
+    pub async fn grant_ownership(&self, volume: &Name, user: &str) -> Result<()> {
+        self.require_level_3("an owner").await?;
+        let mutation = Mutation::GrantOwnership { user: user.to_owned() };
+        self.set_grant(volume, user, Access::Write, mutation).await
+    }
+
+    async fn set_grant(
+        &self,
+        volume: &Name,
+        user: &str,
+        access: Access,
+        mutation: Mutation,
+    ) -> Result<()> {
         validate_name(user)?;
         if access != Access::None && self.list_revocations().await?.iter().any(|it| it == user) {
             return Err(Error::InvalidArgument(format!(
@@ -44,8 +63,9 @@ impl Client {
             Access::Read => self.get_volume_info(volume).await?.grants.contains_key(user),
             Access::Write => false,
         };
-        self.mutate(volume, Mutation::Grant { user: user.to_owned(), access }).await?;
-        if may_reduce {
+        self.mutate(volume, mutation).await?;
+        // The voters spread the removal too, and peers accept it from no owner.
+        if may_reduce && self.network().identity().role == Role::Admin {
             self.invalidate_capabilities(volume, user, access).await.map_err(|error| {
                 Error::OutcomeUnknown(format!(
                     "the index has the new grant, but holders may still accept earlier capabilities \

@@ -102,10 +102,6 @@ impl Client {
     /// A voter of release 0.2.0 would only say that it does not know the request.
     async fn require_enrollment_level(&self) -> Result<()> {
         self.require_admin_role()?;
-        if self.has_feature_level(FeatureLevel::LEVEL_3).await? {
-            return Ok(());
-        }
-        let cause = "enrollment needs feature level 3; run `heronfs upgrade finalize`";
-        Err(Error::Denied(cause.to_owned()))
+        self.require_level_3("enrollment").await
     }
 }

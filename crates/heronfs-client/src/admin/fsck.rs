@@ -90,7 +90,8 @@ fn add_histograms(left: CopyHistogram, right: CopyHistogram) -> CopyHistogram {
 }
 
 impl Client {
-    /// Counts the live copies of each chunk of the file `path`, or of every file below it.
+    /// Counts the live copies of each chunk of the file `path`, or of every file below it. That
+    /// includes the versions that only the snapshots at or below it have.
     ///
     /// A copy counts if its holder answers, and stores it with the hash that the index lists.
     /// Nothing is re-hashed.
@@ -144,7 +145,7 @@ impl Client {
     ) -> Result<()> {
         let entry = self.stat(&root).await?;
         let mut entries = match entry.is_directory() {
-            true => self.list(&root, true).left_stream(),
+            true => self.list(&root, true).chain(self.list_preserved_files(&root)).left_stream(),
             false => {
                 stream::iter([Ok(ListedEntry { path: root.path.clone(), entry })]).right_stream()
             }

@@ -55,6 +55,16 @@ impl Client {
         Ok(self.network().get_feature_level() >= level)
     }
 
+    /// Fails unless feature level 3 is finalized, which `subject` needs.
+    pub(crate) async fn require_level_3(&self, subject: &str) -> Result<()> {
+        if self.has_feature_level(FeatureLevel::LEVEL_3).await? {
+            return Ok(());
+        }
+        Err(Error::Denied(format!(
+            "{subject} needs feature level 3; run `heronfs upgrade finalize`"
+        )))
+    }
+
     /// Returns the finalized feature level, and the release of each live peer.
     pub async fn get_upgrade_status(&self) -> Result<UpgradeStatus> {
         let reply = self.query(Group::Root, Query::GetFeatureLevel).await?;

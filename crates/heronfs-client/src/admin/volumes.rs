@@ -77,10 +77,10 @@ impl Client {
 
     /// Tells the root group to which users it may list `volume`.
     pub(super) async fn register_users(&self, volume: &Name) -> Result<()> {
-        let VolumeInfo { name, volume_id, sequence, grants, .. } =
+        let VolumeInfo { name, volume_id, sequence, grants, owners, .. } =
             self.get_volume_info(volume).await?;
         let users = grants.into_keys().collect();
-        let mutation = Mutation::SetVolumeUsers { name, volume_id, sequence, users };
+        let mutation = Mutation::SetVolumeUsers { name, volume_id, sequence, users, owners };
         self.mutate(Group::Root, mutation).await.map(drop)
     }
 

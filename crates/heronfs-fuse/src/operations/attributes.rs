@@ -102,7 +102,7 @@ impl FileSystem {
             self.directory_users.lock().hidden_numbers.insert(inode_number);
         }
         if mask.contains(AccessFlags::W_OK) {
-            self.require_write_access(&inode.volume).await?;
+            self.require_write_access(&inode).await?;
         }
         Ok(())
     }
@@ -152,6 +152,7 @@ impl FileSystem {
         }
         if let Some(length) = changes.size {
             if handle_id.is_none() {
+                self.require_write_access(&inode).await?;
                 self.wait_for_exited_processes_in_write(&inode).await;
                 self.report_earlier_failure(inode_number, thread_id, BootTime::now())?;
             }

@@ -30,7 +30,7 @@ impl FileSystem {
         if parent.lock_state().is_unlinked() {
             return Err(Errno::ENOENT);
         }
-        self.require_write_access(&path.volume).await?;
+        self.require_write_access(&parent).await?;
         self.validate_fences_for_new_writer(&path.volume).await?;
         Box::pin(self.make_explicit(&parent)).await?;
         let (mut reservation, mut directory_reservation) = (None, None);
@@ -85,7 +85,7 @@ impl FileSystem {
         }
         let inode = self.get_inode(inode_number)?;
         if is_writing(flags) {
-            self.require_write_access(&inode.volume).await?;
+            self.require_write_access(&inode).await?;
         }
         let is_validated = lookup.as_ref().is_some_and(|lookup| lookup.is_current(thread_id));
         if let Some(file) = lookup.and_then(|lookup| lookup.file)

@@ -14,7 +14,7 @@ use crate::inode_state::DraftKind;
 use crate::inode_table::ROOT_INODE;
 use crate::replies::Capacity;
 
-/// A write does not need the index, so it waits at most this long for each answer about the quota.
+/// A write does not need the index, so it waits at most this long for each answer about the quota or a protection.
 const QUOTA_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 /// `df` visits every mount, so it waits at most this long for an estimate of the free space.
 const FREE_SPACE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -36,14 +36,32 @@ impl FileSystem {
         })
     }
 
-    /// Lets an open for writing fail at once, and not at the close. The index has the last word.
-    pub(super) async fn require_write_access(&self, volume: &Name) -> Result<()> {
-        let is_admin = self.client.network().identity().role == Role::Admin;
-        if is_admin || self.get_volume_info(volume).await?.access == Access::Write {
-            Ok(())
-        } else {
-            Err(Errno::EACCES)
+    /// Lets an open for writing of the file `inode`, or a creation in the directory `inode`, fail at once
+    /// and not at the close. The index has the last word.
+    pub(super) async fn require_write_access(&self, inode: &Inode) -> Result<()> {
+        if inode.lock_state().entry().version.is_in_snapshot() {
+            return Err(Errno::EROFS);
         }
+        let is_admin = self.client.network().identity().role == Role::Admin;
+        if !is_admin && self.get_volume_info(&inode.volume).await?.access != Access::Write {
+            return Err(Errno::EACCES);
+        }
+        if inode.is_directory() || inode.lock_state().creation().is_some() {
+            return Ok(());
+        }
+        Box::pin(self.require_unprotected(inode)).await
+    }
+
+    async fn require_unprotected(&self, file: &Inode) -> Result<()> {
+        let client = self.client.with_timeout(self.client.timeout().min(QUOTA_CHECK_TIMEOUT));
+        let info = client.lease_volume_info(&file.volume, |_| true).await;
+        if info.is_ok_and(|info| info.protection_count > 0)
+            && let Err(Error::Index(error)) = client.check_change(&file.get_path()).await
+            && error.get_restriction().is_some()
+        {
+            return Err(translate_error(error));
+        }
+        Ok(())
     }
 
     /// Follows a write to the draft of `inode`, and fails if the quota is known to refuse its commit.

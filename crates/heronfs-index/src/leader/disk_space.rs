@@ -39,6 +39,10 @@ fn get_required_level(request: &IndexRequest) -> AcceptedWrites {
         | Mutation::ReleaseSpace { .. }
         | Mutation::ConfirmRecovery
         | Mutation::Grant { .. }
+        | Mutation::GrantOwnership { .. }
+        | Mutation::DeleteSnapshot { .. }
+        | Mutation::SetProtection { protection: None, .. }
+        | Mutation::Purge { .. }
         | Mutation::SetVolumeUsers { .. }
         | Mutation::CloseVolume(_)
         | Mutation::DeleteVolume { .. }

@@ -27,7 +27,9 @@ impl WritableState<'_> {
         for record in self.scan(keys::all_children(), &[])? {
             match record? {
                 (key, Child::Reference(directory)) => directories.push((key, directory)),
-                (_, Child::Inline(entry)) => spliced_files.extend(Some(*entry).filter(is_spliced)),
+                (_, Child::Inline(entry, _)) => {
+                    spliced_files.extend(Some(*entry).filter(is_spliced))
+                }
             }
         }
         for record in self.scan(keys::nodes(), &[])? {

@@ -53,8 +53,11 @@ fn each_identity_has_exactly_its_granted_access() {
             (Role::User, Access::None) => IndexError::NoGrant(name.into()),
             _ => IndexError::RoleDenied(name.into()),
         };
-        for mutation in [build_grant(name, Access::Write), Mutation::SetQuota(None)] {
-            assert_eq!(group.apply_mutation(mutation), Err(expected.clone()));
+        assert_eq!(group.apply_mutation(Mutation::SetQuota(None)), Err(expected.clone()));
+        let error = group.apply_mutation(build_grant(name, Access::Write)).unwrap_err();
+        match access {
+            Access::None => assert_eq!(error, expected),
+            _ => assert_eq!(error.get_restriction(), Some(&WriteRestriction::OwnerRequired)),
         }
         assert_eq!(group.run_query(Query::GetBlobStatuses(Vec::new())).is_ok(), role == Role::Peer);
     }
@@ -169,7 +172,14 @@ fn root_group_lists_a_volume_only_to_its_latest_users() {
     {
         root.identity = admin.clone();
         let (name, users) = (name.clone(), vec![user.to_owned()]);
-        root.apply_mutation(Mutation::SetVolumeUsers { name, volume_id, sequence, users }).unwrap();
+        root.apply_mutation(Mutation::SetVolumeUsers {
+            owners: Vec::new(),
+            name,
+            volume_id,
+            sequence,
+            users,
+        })
+        .unwrap();
         root.identity = build_identity(Role::User, "analyst");
         let reply = root.run_query(Query::ListVolumes { start_after: None, limit: 10 });
         assert!(matches!(reply, Ok(Reply::Volumes(page)) if page.items.len() == expected_count));

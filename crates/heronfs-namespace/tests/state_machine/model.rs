@@ -1,5 +1,7 @@
 //! Random operations, compared with a model that is a map from paths to entries.
 
+mod snapshots;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -8,6 +10,7 @@ use heronfs_proto::path::VolumePath;
 use heronfs_proto::{BlobId, FeatureLevel};
 use proptest::prelude::*;
 
+use self::snapshots::*;
 use crate::fixture::*;
 use crate::history::{list_renames, list_retired_entries};
 
@@ -25,6 +28,7 @@ enum Action {
     Copy(String, Destination),
     Remove(String, RemoveMode, Option<CommandId>),
     AdvanceMinutes(u64),
+    Level3(Level3Action),
     List {
         directory: String,
         name_prefix: String,
@@ -86,12 +90,19 @@ fn generate_action() -> impl Strategy<Value = Action> {
 
 #[derive(Clone, Default)]
 struct Model {
+    retention_minutes: u64,
+    quota_bytes: Option<u64>,
+    snapshots: Vec<ModelSnapshot>,
+    /// The delay of each protected directory, in minutes.
+    protections: BTreeMap<String, u64>,
+    /// The minute in which each file last changed.
+    change_minutes: BTreeMap<String, u64>,
     /// `None` is a directory.
     entries: BTreeMap<String, Option<BlobExtent>>,
     /// The open file of each file that was committed as implicit.
     implicit_writers: BTreeMap<String, OpenFileId>,
     /// This and the next two have the minute of each item's expiry.
-    retained: Vec<(BlobExtent, u64, Option<CommandId>)>,
+    retained: Vec<(BlobExtent, u64, Option<CommandId>, String)>,
     superseded: Vec<(BlobExtent, u64)>,
     renames: Vec<((String, String), u64)>,
     pending: BTreeMap<BlobId, u64>,
@@ -108,8 +119,48 @@ impl Model {
 
     fn delete_entry(&mut self, path: &str, command_id: Option<CommandId>) {
         self.implicit_writers.remove(path);
-        if let Some(Some(blob)) = self.entries.remove(path) {
-            self.retained.push((blob, self.minute + RETENTION_MINUTES, command_id));
+        self.change_minutes.remove(path);
+        match self.entries.remove(path) {
+            Some(Some(blob)) => {
+                self.retained.push((blob, self.get_expiry(), command_id, path.to_owned()))
+            }
+            Some(None) => self.detach_snapshots(path),
+            None => {}
+        }
+    }
+
+    fn get_expiry(&self) -> u64 {
+        self.minute + self.retention_minutes
+    }
+
+    fn expire_records(&mut self) {
+        let minute = self.minute;
+        self.retained.retain(|&(_, expiry, ..)| expiry > minute);
+        self.superseded.retain(|&(_, expiry)| expiry > minute);
+        self.renames.retain(|&(_, expiry)| expiry > minute);
+        self.pending.retain(|_, expiry| *expiry > minute);
+    }
+
+    /// Returns the length of each blob that counts towards the quota.
+    fn list_stored_blobs(&self) -> BTreeMap<BlobId, u64> {
+        let retained = self.retained.iter().map(|(blob, ..)| blob);
+        let frozen = self.snapshots.iter().flat_map(ModelSnapshot::iter_blobs);
+        let blobs = self.entries.values().flatten().chain(retained).chain(frozen);
+        blobs.map(|blob| (blob.blob_id, blob.length)).collect()
+    }
+
+    /// Returns the state after `mutation`, which the quota refuses if it adds bytes beyond it.
+    fn predict_state(&self, mutation: &Mutation) -> Result<Self, Refusal> {
+        let mut next = self.clone();
+        next.apply_mutation(mutation)?;
+        next.expire_records();
+        let [previous_bytes, stored_bytes] =
+            [self, &next].map(|model| model.list_stored_blobs().values().sum::<u64>());
+        match self.quota_bytes {
+            Some(quota_bytes) if stored_bytes > quota_bytes.max(previous_bytes) => {
+                Err("QuotaExceeded")
+            }
+            _ => Ok(next),
         }
     }
 
@@ -141,16 +192,18 @@ impl Model {
     fn put_file(&mut self, destination: &Destination, blob: BlobExtent) -> Result<(), Refusal> {
         let path = self.prepare_destination(destination)?;
         self.check_removable(&path, false)?;
+        self.check_unprotected(&path)?;
         let open_file = destination.open_file;
         if open_file.is_some_and(|it| self.implicit_writers.get(&path) == Some(&it.open_file_id)) {
             let replaced = self.entries.remove(&path).unwrap().unwrap();
-            self.superseded.push((replaced, self.minute + RETENTION_MINUTES));
+            self.superseded.push((replaced, self.get_expiry()));
         }
         self.delete_entry(&path, None);
         if let Some(commit) = open_file.filter(|commit| commit.is_implicit) {
             self.implicit_writers.insert(path.clone(), commit.open_file_id);
         }
         self.pending.remove(&blob.blob_id);
+        self.change_minutes.insert(path.clone(), self.minute);
         self.entries.insert(path, Some(blob));
         Ok(())
     }
@@ -160,6 +213,9 @@ impl Model {
             Mutation::Commit { destination, content, .. } => {
                 let BlobManifest { chunk_hashes, length, .. } = &content.blobs[0];
                 self.put_file(destination, BlobExtent::new(chunk_hashes.blob_id, *length))?;
+            }
+            Mutation::Copy { source, destination, .. } if source.as_str().contains(".snap") => {
+                self.put_file(destination, self.find_frozen_blob(source.as_str()))?;
             }
             Mutation::Copy { source, destination, .. } => {
                 let blob = self
@@ -185,8 +241,11 @@ impl Model {
                 let path = self.prepare_destination(destination)?;
                 if path != source {
                     self.check_removable(&path, is_directory)?;
+                    self.check_unprotected(&path)?;
+                    self.check_unprotected(source)?;
                     self.delete_entry(&path, None);
-                    let expiry = self.minute + RETENTION_MINUTES;
+                    self.move_snapshots(source, &path);
+                    let expiry = self.get_expiry();
                     self.renames.push(((source.to_owned(), path.clone()), expiry));
                     for key in self.list_descendants(source).into_iter().chain([source.to_owned()])
                     {
@@ -194,6 +253,10 @@ impl Model {
                         let new_key = format!("{path}{}", &key[source.len()..]);
                         if let Some(writer) = self.implicit_writers.remove(&key) {
                             self.implicit_writers.insert(new_key.clone(), writer);
+                        }
+                        if let Some(minute) = self.change_minutes.remove(&key) {
+                            let minute = if key == source { self.minute } else { minute };
+                            self.change_minutes.insert(new_key.clone(), minute);
                         }
                         self.entries.insert(new_key, entry);
                     }
@@ -206,14 +269,15 @@ impl Model {
                     RemoveMode::File => self.check_removable(path, false)?,
                     RemoveMode::EmptyDirectory => self.check_removable(path, true)?,
                     RemoveMode::Single => self.check_removable(path, is_directory)?,
-                    _ => self
-                        .list_descendants(path)
-                        .iter()
-                        .for_each(|key| self.delete_entry(key, *command_id)),
+                    _ => {}
+                }
+                self.check_unprotected(path)?;
+                for key in self.list_descendants(path) {
+                    self.delete_entry(&key, *command_id);
                 }
                 self.delete_entry(path, *command_id);
             }
-            other => panic!("the model does not implement {other:?}"),
+            other => self.apply_level_3_mutation(other)?,
         }
         Ok(())
     }
@@ -274,9 +338,7 @@ fn compare_state(group: &Group, model: &Model, blob_ids: &BTreeSet<BlobId>) {
         assert_eq!(group.run_query(query), Ok(Reply::Entry(entry)));
     }
     let files = || model.entries.values().flatten();
-    let retained = model.retained.iter().map(|(blob, ..)| blob);
-    let live: BTreeMap<_, _> =
-        files().chain(retained).map(|blob| (blob.blob_id, blob.length)).collect();
+    let live = model.list_stored_blobs();
     for blob_id in blob_ids {
         let is_superseded = model.superseded.iter().any(|(blob, _)| blob.blob_id == *blob_id);
         let expected = match (
@@ -300,6 +362,7 @@ fn compare_state(group: &Group, model: &Model, blob_ids: &BTreeSet<BlobId>) {
     };
     assert_eq!(group.get_usage(), expected_usage);
     compare_history(group, model);
+    compare_snapshots(group, model);
 }
 
 fn compare_history(group: &Group, model: &Model) {
@@ -310,7 +373,7 @@ fn compare_history(group: &Group, model: &Model) {
             .filter_map(|it| Some((it.entry.blobs.first()?.blob_id, it.retirement.command_id))),
     );
     let mut expected =
-        Vec::from_iter(model.retained.iter().map(|(blob, _, id)| (blob.blob_id, *id)));
+        Vec::from_iter(model.retained.iter().map(|(blob, _, id, _)| (blob.blob_id, *id)));
     actual.sort();
     expected.sort();
     assert_eq!(actual, expected);
@@ -329,8 +392,21 @@ fn compare_history(group: &Group, model: &Model) {
 proptest! {
     #[test]
     fn state_machine_matches_model(actions in prop::collection::vec(generate_action(), 1..60)) {
-        run_actions(actions.clone(), FeatureLevel::MIN);
-        run_actions(actions, FeatureLevel::MAX);
+        let model = Model { retention_minutes: RETENTION_MINUTES, ..Model::default() };
+        run_actions(actions.clone(), model.clone(), FeatureLevel::MIN);
+        run_actions(actions, model, FeatureLevel::MAX);
+    }
+
+    #[test]
+    fn snapshots_and_protection_match_model(
+        actions in prop::collection::vec(
+            prop_oneof![3 => generate_action(), 1 => generate_level_3_action().prop_map(Action::Level3)],
+            1..90,
+        ),
+        retention_minutes in prop::sample::select(vec![0, RETENTION_MINUTES]),
+        quota_bytes in prop::option::of(4 * CHUNK_BYTES..16 * CHUNK_BYTES),
+    ) {
+        run_actions(actions, Model { retention_minutes, quota_bytes, ..Model::default() }, FeatureLevel::MAX);
     }
 }
 
@@ -345,11 +421,13 @@ fn clear_level_3_fields(mutation: &mut Mutation) {
     }
 }
 
-fn run_actions(actions: Vec<Action>, feature_level: FeatureLevel) {
+fn run_actions(actions: Vec<Action>, mut model: Model, feature_level: FeatureLevel) {
     let mut group = Group::create_volume();
     group.feature_level = feature_level;
-    group.apply_mutation(Mutation::SetRetention(Duration::from_mins(RETENTION_MINUTES))).unwrap();
-    let (mut model, mut blob_ids) = (Model::default(), BTreeSet::new());
+    let retention = Duration::from_mins(model.retention_minutes);
+    group.apply_mutation(Mutation::SetRetention(retention)).unwrap();
+    group.apply_mutation(Mutation::SetQuota(model.quota_bytes)).unwrap();
+    let mut blob_ids = BTreeSet::new();
     for action in actions {
         let attributes = Attributes::default();
         let mut mutation = match action {
@@ -380,13 +458,14 @@ fn run_actions(actions: Vec<Action>, feature_level: FeatureLevel) {
                 let (path, condition) = (parse_path(&path), Condition::Always);
                 Mutation::Remove { path, condition, mode, command_id }
             }
+            Action::Level3(action) => match action.build_mutation(&model) {
+                Some(mutation) => mutation,
+                None => continue,
+            },
             Action::AdvanceMinutes(minutes) => {
                 group.advance_time(Duration::from_mins(minutes));
                 model.minute += minutes;
-                model.retained.retain(|&(_, expiry, _)| expiry > model.minute);
-                model.superseded.retain(|&(_, expiry)| expiry > model.minute);
-                model.renames.retain(|&(_, expiry)| expiry > model.minute);
-                model.pending.retain(|_, expiry| *expiry > model.minute);
+                model.expire_records();
                 compare_state(&group, &model, &blob_ids);
                 continue;
             }
@@ -403,17 +482,18 @@ fn run_actions(actions: Vec<Action>, feature_level: FeatureLevel) {
                 continue;
             }
         };
-        if feature_level < FeatureLevel::LEVEL_3 {
+        // The model lacks the limit that a quota sets on superseded versions.
+        if feature_level < FeatureLevel::LEVEL_3 || model.quota_bytes.is_some() {
             clear_level_3_fields(&mut mutation);
         }
-        let mut next_model = model.clone();
-        let expected = next_model.apply_mutation(&mutation);
+        let expected = model.predict_state(&mutation);
         let actual =
             group.apply_mutation(mutation).map(drop).map_err(|error| get_variant_name(&error));
-        assert_eq!(actual, expected.map_err(String::from));
-        if expected.is_ok() {
-            model = next_model;
-        }
+        assert_eq!(actual, expected.as_ref().map(drop).map_err(|name| name.to_string()));
+        model = expected.unwrap_or(model);
+        model.record_new_snapshot(&group);
         compare_state(&group, &model, &blob_ids);
     }
+    delete_all_snapshots(&mut group, &mut model);
+    compare_state(&group, &model, &blob_ids);
 }

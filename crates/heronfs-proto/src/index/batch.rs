@@ -70,6 +70,7 @@ mod tests {
             volume_id: crate::VolumeId::new("data", 1),
             sequence: 1,
             users: vec![String::new(); 1_000_000],
+            owners: Vec::new(),
         };
         assert!(decode::<Mutation>(&encode(&mutation)).is_err(), "the list is decoded");
     }

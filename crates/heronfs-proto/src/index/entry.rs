@@ -171,6 +171,9 @@ pub struct Entry {
     /// See [`super::Content::is_edit`].
     #[serde(default, with = "Since::<3>")]
     pub is_edit: bool,
+    /// The name of the credential that created this version. From feature level 3.
+    #[serde(default, with = "Since::<3>")]
+    pub author: Option<Box<str>>,
 }
 
 impl Entry {
@@ -197,6 +200,7 @@ impl Entry {
             superseded_since: None,
             mode_changed: None,
             is_edit: false,
+            author: None,
         }
     }
 

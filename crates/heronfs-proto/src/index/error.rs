@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{LockMode, NodeId, VersionId};
+use super::{LockMode, NodeId, VersionId, WriteRestriction};
+use crate::codec::Since;
 use crate::path::{Name, PathError};
 use crate::{Access, BlobId};
 
@@ -43,8 +44,15 @@ pub enum IndexError {
     #[error("{path:?} is not at version {expected}")]
     VersionMismatch { path: String, expected: VersionId, actual: Option<VersionId> },
 
-    #[error("permission denied: credential {name:?} needs {required:?} access to {volume:?}")]
-    AccessDenied { name: String, volume: Name, required: Access },
+    /// `restriction` is a field, because a client of release 0.2.0 could not decode a new variant.
+    #[error("permission denied: {}", describe_denial(.name, .volume, *.required, .restriction))]
+    AccessDenied {
+        name: String,
+        volume: Name,
+        required: Access,
+        #[serde(default, with = "Since::<3>")]
+        restriction: Option<Box<WriteRestriction>>,
+    },
     #[error("permission denied: the role of credential {0:?} does not permit this request")]
     RoleDenied(String),
     #[error(
@@ -87,4 +95,26 @@ pub enum IndexError {
     LockLost,
     #[error("another client has changed or locked the file since the lock on it expired")]
     LockSuperseded,
+}
+
+impl IndexError {
+    /// Returns why a credential with write access was refused, if that is the error.
+    pub fn get_restriction(&self) -> Option<&WriteRestriction> {
+        match self {
+            Self::AccessDenied { restriction, .. } => restriction.as_deref(),
+            _ => None,
+        }
+    }
+}
+
+fn describe_denial(
+    name: &str,
+    volume: &Name,
+    required: Access,
+    restriction: &Option<Box<WriteRestriction>>,
+) -> String {
+    match restriction {
+        Some(restriction) => restriction.to_string(),
+        None => format!("credential {name:?} needs {required:?} access to {volume:?}"),
+    }
 }

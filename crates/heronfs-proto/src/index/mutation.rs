@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Attributes, BlobKey, BlobSlice, ChunkHashes, CommandId, DeletedVolume, Entry, LockId, LockMode,
-    LockSessionId, OpenFileCommit, Striping, VersionId, VolumeRecord,
+    LockSessionId, OpenFileCommit, Protection, Snapshot, Striping, VersionCursor, VersionId,
+    VolumeRecord,
 };
 use crate::codec::Since;
 use crate::path::{Name, VolumePath};
@@ -178,11 +179,11 @@ pub enum Mutation {
     /// Releases a multipart upload and its parts.
     AbortMultipart { path: VolumePath, upload_id: MultipartId },
 
-    /// Sets the access of the user credential named `user`. Administrators only.
+    /// Sets the access of the user credential named `user`. Owners and administrators only.
     Grant { user: String, access: Access },
     /// Sets the quota in bytes, or removes it. Administrators only.
     SetQuota(Option<u64>),
-    /// Sets how long versions are retained. Administrators only.
+    /// Sets how long versions are retained. Owners and administrators only.
     SetRetention(Duration),
     /// Discards retained versions, oldest first and none younger than
     /// [`super::MIN_FORCED_RETENTION`], to free up to `bytes`. Peers and administrators only.
@@ -221,8 +222,16 @@ pub enum Mutation {
     },
 
     /// Root group: records that the volume `name` with `volume_id` granted access to `users` at its
-    /// sequence number `sequence`, unless a later list is recorded. Administrators only.
-    SetVolumeUsers { name: Name, volume_id: VolumeId, sequence: u64, users: Vec<String> },
+    /// sequence number `sequence`, unless a later list is recorded. Only administrators and the
+    /// `owners` of the recorded list may.
+    SetVolumeUsers {
+        name: Name,
+        volume_id: VolumeId,
+        sequence: u64,
+        users: Vec<String>,
+        #[serde(default, with = "Since::<3>")]
+        owners: Vec<String>,
+    },
     /// Makes the volume with this ID refuse every later request, if it is empty. The outcome, also
     /// of a repeat, is [`Outcome::Closed`]. Administrators only.
     CloseVolume(VolumeId),
@@ -265,6 +274,19 @@ pub enum Mutation {
 
     /// Root group: changes a token or a machine. From feature level 3.
     Enrollment(crate::enrollment::EnrollmentMutation),
+
+    /// Grants `user` write access, and lets it manage the volume's grants, snapshots, protection and
+    /// retention until its next `Grant`. Owners and administrators only. From feature level 3.
+    GrantOwnership { user: String },
+    /// Freezes the tree at `directory`. The outcome is [`Outcome::Snapshot`]. From feature level 3.
+    CreateSnapshot { directory: VolumePath, name: Name },
+    /// Deletes a snapshot. Owners and administrators only. From feature level 3.
+    DeleteSnapshot { directory: VolumePath, name: Name },
+    /// Protects `directory`, or lifts its protection. Owners and administrators only. From feature level 3.
+    SetProtection { directory: VolumePath, protection: Option<Protection> },
+    /// Discards a bounded number of the retained versions at and below `path`. The outcome is
+    /// [`Outcome::Purged`]. Owners and administrators only. From feature level 3.
+    Purge { path: VolumePath, start_after: Option<VersionCursor> },
 }
 
 /// The successful result of a [`Mutation`].
@@ -293,4 +315,15 @@ pub enum Outcome {
     LockSet(Option<VersionId>),
     /// A token or a machine.
     Enrollment(crate::enrollment::EnrollmentReply),
+    /// A new snapshot.
+    Snapshot(Snapshot),
+    /// The progress of a purge.
+    Purged {
+        /// The number of versions that this mutation discarded.
+        version_count: u64,
+        /// By how much it lowered [`super::Usage::stored_bytes`].
+        freed_bytes: u64,
+        /// The `start_after` of the next mutation, or `None` if the purge is complete.
+        next: Option<VersionCursor>,
+    },
 }

@@ -7,8 +7,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    BlobKey, ChunkHashes, CommandId, Entry, LockMode, LockSessionId, MultipartId, NodeId, UnixTime,
-    VersionId,
+    BlobKey, ChunkHashes, CommandId, Entry, LockMode, LockSessionId, MultipartId, NodeId,
+    SnapshotId, UnixTime, VersionId,
 };
 use crate::codec::Since;
 use crate::path::{Name, VolumePath};
@@ -113,6 +113,23 @@ pub enum Query {
     Enrollment(crate::enrollment::EnrollmentQuery),
     /// `StatOrOpen` of a client that supports `reader_level`. From feature level 3.
     StatOrOpenAtLevel { path: VolumePath, reader_level: FeatureLevel },
+
+    /// `Snapshots` of `directory`, which may have been removed, and of the directories below it if
+    /// `is_recursive`, oldest first. From feature level 3.
+    ListSnapshots {
+        directory: VolumePath,
+        is_recursive: bool,
+        start_after: Option<SnapshotId>,
+        limit: u32,
+    },
+    /// `PreservedFiles`: each version that is not current and that a snapshot at or below `directory`
+    /// has, at one of its paths. From feature level 3.
+    ListPreservedFiles { directory: VolumePath, start_after: Option<VersionCursor>, limit: u32 },
+    /// `Protections` above, at and below `path`. From feature level 3.
+    ListProtections { path: VolumePath, start_after: Option<VolumePath>, limit: u32 },
+    /// `Done`, or the error with which a snapshot or a protection would refuse a change of the file
+    /// `path` at `time`, by default that of the last command. From feature level 3.
+    CheckChange { path: VolumePath, time: Option<UnixTime> },
 }
 
 impl Query {
@@ -134,7 +151,7 @@ impl Query {
 /// Part of a sorted list.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Page<Item, Cursor> {
-    /// The items.
+    /// The items. A page of a snapshot can be empty although it is not the last.
     pub items: Vec<Item>,
     /// The `start_after` of the next page, or `None` if this is the last one.
     pub next: Option<Cursor>,
@@ -205,6 +222,9 @@ pub struct ListedVersion {
     /// content. From feature level 2.
     #[serde(default)]
     pub shared_second: Option<UnixTime>,
+    /// See [`Retirement::author`].
+    #[serde(default)]
+    pub retired_by: Option<Box<str>>,
 }
 
 /// A retained version, or a removed directory.
@@ -241,12 +261,15 @@ pub struct Retirement {
     /// Whether the entry is only the S3 marker of a directory that stayed.
     #[serde(default, with = "Since::<3>")]
     pub is_marker: bool,
+    /// The name of the credential that replaced or removed the entry. From feature level 3.
+    #[serde(default, with = "Since::<3>")]
+    pub author: Option<Box<str>>,
 }
 
 impl Retirement {
     /// Describes the retirement of a whole entry, without a command ID.
     pub fn new(path: VolumePath, time: UnixTime, cause: RetirementCause) -> Self {
-        Self { path, time, cause, command_id: None, is_marker: false }
+        Self { path, time, cause, command_id: None, is_marker: false, author: None }
     }
 }
 
@@ -329,7 +352,7 @@ pub struct VolumeInfo {
     pub usage: Usage,
     /// The access of the caller.
     pub access: Access,
-    /// The access list; empty unless the caller is an administrator.
+    /// The access list; empty unless the caller is an owner or an administrator.
     pub grants: BTreeMap<String, Access>,
     /// The [`super::IndexResponse::sequence`] of this answer.
     pub sequence: u64,
@@ -340,6 +363,18 @@ pub struct VolumeInfo {
     /// the retention is 0.
     #[serde(default)]
     pub discarded_until: Option<UnixTime>,
+    /// Whether the caller is an owner or an administrator.
+    #[serde(default)]
+    pub is_owner: bool,
+    /// Those of `grants` that are owners.
+    #[serde(default)]
+    pub owners: Vec<String>,
+    /// The number of snapshots.
+    #[serde(default)]
+    pub snapshot_count: u64,
+    /// The number of protected directories.
+    #[serde(default)]
+    pub protection_count: u64,
 }
 
 /// What the root group knows of a volume.

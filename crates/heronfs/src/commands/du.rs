@@ -38,7 +38,7 @@ pub async fn run(
     context: &Context,
 ) -> anyhow::Result<()> {
     let client = context.connect().await?;
-    let mut total = Total::default();
+    let (mut total, mut snapshots) = (Total::default(), Total::default());
     let mut subdirectories: BTreeMap<String, Total> = BTreeMap::new();
     let root = client.stat(&remote).await?;
     if root.is_directory() {
@@ -55,6 +55,10 @@ pub async fn run(
                 subdirectory.add_file(entry.size);
             }
         }
+        let mut files = client.list_preserved_files(&remote);
+        while let Some(ListedEntry { entry, .. }) = files.try_next().await? {
+            snapshots.add_file(entry.size);
+        }
     } else {
         total.add_file(root.size);
     }
@@ -63,10 +67,17 @@ pub async fn run(
     let rows = subdirectories.into_iter().filter(|_| !summarize).chain([(String::new(), total)]);
     for (name, Total { bytes, file_count }) in rows {
         let path = remote.join(&name)?.to_string();
-        output.write_record(
-            &json!({"path": path, "size": bytes, "file_count": file_count}),
-            format_args!("{:>10} {file_count:>9} files  {}", Size(bytes), escape_text(&path)),
-        )?;
+        let mut record = json!({"path": path, "size": bytes, "file_count": file_count});
+        let mut text = format!("{:>10} {file_count:>9} files  {}", Size(bytes), escape_text(&path));
+        if let Total { bytes, file_count: file_count @ 1.. } = snapshots
+            && name.is_empty()
+        {
+            (record["snapshot_size"], record["snapshot_file_count"]) =
+                (bytes.into(), file_count.into());
+            text +=
+                &format!("  (and {} in {file_count} earlier versions in snapshots)", Size(bytes));
+        }
+        output.write_record(&record, text)?;
     }
     Ok(output.finish()?)
 }

@@ -22,6 +22,8 @@ mod mount;
 mod mv;
 mod peer;
 mod peers;
+mod protect;
+mod purge;
 mod put;
 mod recovery;
 mod restore;
@@ -30,6 +32,7 @@ mod rm;
 mod s3;
 mod salvage;
 mod scrub;
+mod snapshot;
 mod stat;
 mod status;
 mod undelete;
@@ -100,6 +103,15 @@ pub enum Command {
     Restore(restore::Arguments),
     /// Restore a removed file or tree from its last versions
     Undelete(undelete::Arguments),
+    /// Discard the retained versions of a file or a tree now, as an owner
+    Purge(purge::Arguments),
+    /// Freeze a directory tree, compare it with a snapshot, or restore one
+    #[command(subcommand)]
+    Snapshot(snapshot::Command),
+    /// Refuse changes to the existing files below a directory, as an owner
+    Protect(protect::Arguments),
+    /// Lift the protection of a directory, as an owner
+    Unprotect(protect::UnprotectArguments),
     /// Fill, inspect or empty this host's cache
     #[command(subcommand)]
     Cache(cache::Command),
@@ -189,6 +201,10 @@ impl Command {
             Self::Versions(arguments) => versions::run(arguments, context).await,
             Self::Restore(arguments) => restore::run(arguments, context).await,
             Self::Undelete(arguments) => undelete::run(arguments, context).await,
+            Self::Purge(arguments) => purge::run(arguments, context).await,
+            Self::Snapshot(command) => snapshot::run(command, context).await,
+            Self::Protect(arguments) => protect::run(arguments, context).await,
+            Self::Unprotect(arguments) => protect::unprotect(arguments, context).await,
             Self::Cache(command) => cache::run(command, context).await,
             Self::S3(arguments) => s3::run(arguments, context).await,
             Self::Mount(arguments) => mount::run(arguments, context).await,

@@ -18,7 +18,7 @@ pub enum Command {
         #[arg(value_parser = parse_volume_name)]
         name: Name,
     },
-    /// Delete a volume that has no entries, retained versions or pending uploads
+    /// Delete a volume that has no entries, snapshots, retained versions or pending uploads
     Delete {
         /// The volume
         #[arg(value_parser = parse_volume_name)]

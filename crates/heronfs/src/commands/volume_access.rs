@@ -35,6 +35,8 @@ enum AccessArgument {
     Read,
     /// Also create, replace and remove
     Write,
+    /// Also manage the grants, snapshots, protection and retention, but not the quota
+    Owner,
     /// Remove the grant
     None,
 }
@@ -60,8 +62,9 @@ fn format_quota(quota_bytes: Option<u64>) -> String {
     quota_bytes.map_or("none".to_owned(), |bytes| Size(bytes).to_string())
 }
 
-fn get_access_name(access: Access) -> &'static str {
+fn get_access_name(access: Access, is_owner: bool) -> &'static str {
     match access {
+        _ if is_owner => "owner",
         Access::None => "none",
         Access::Read => "read",
         Access::Write => "write",
@@ -70,13 +73,17 @@ fn get_access_name(access: Access) -> &'static str {
 
 pub async fn grant_access(arguments: GrantArguments, context: &Context) -> anyhow::Result<()> {
     let GrantArguments { volume, user, access } = arguments;
+    let (client, is_owner) = (context.connect().await?, matches!(access, AccessArgument::Owner));
     let access = match access {
         AccessArgument::Read => Access::Read,
-        AccessArgument::Write => Access::Write,
+        AccessArgument::Write | AccessArgument::Owner => Access::Write,
         AccessArgument::None => Access::None,
     };
-    context.connect().await?.grant_access(&volume, &user, access).await?;
-    let access = get_access_name(access);
+    match is_owner {
+        true => client.grant_ownership(&volume, &user).await?,
+        false => client.grant_access(&volume, &user, access).await?,
+    }
+    let access = get_access_name(access, is_owner);
     let record = json!({"volume": volume, "user": user, "access": access});
     Ok(context.print_record(&record, format_args!("Access of {user} to /{volume}: {access}."))?)
 }
@@ -127,13 +134,20 @@ pub async fn list_volumes(context: &Context) -> anyhow::Result<()> {
     last_error.map_or(Ok(()), |error| Err(error.into()))
 }
 
+/// Returns each user that has a grant, and the name of its access.
+fn iter_grants(info: &VolumeInfo) -> impl Iterator<Item = (&String, &'static str)> {
+    let grants = info.grants.iter();
+    grants.map(|(user, access)| (user, get_access_name(*access, info.owners.contains(user))))
+}
+
 fn describe_volume(name: &Name, info: &VolumeInfo) -> Value {
-    let grants =
-        info.grants.iter().map(|(user, access)| (user.clone(), get_access_name(*access).into()));
+    let grants = iter_grants(info).map(|(user, access)| (user.clone(), access.into()));
     json!({
         "volume": name,
         "volume_id": info.volume_id.to_string(),
-        "access": get_access_name(info.access),
+        "access": get_access_name(info.access, false),
+        "is_owner": info.is_owner,
+        "snapshot_count": info.snapshot_count,
         "file_count": info.usage.file_count,
         "file_bytes": info.usage.file_bytes,
         "stored_bytes": info.usage.stored_bytes,
@@ -152,8 +166,8 @@ fn summarize_volume(info: &VolumeInfo) -> String {
         Size(info.usage.stored_bytes),
         format_quota(info.quota_bytes),
     );
-    for (user, access) in &info.grants {
-        text += &format!("  {}:{}", escape_text(user), get_access_name(*access));
+    for (user, access) in iter_grants(info) {
+        text += &format!("  {}:{access}", escape_text(user));
     }
     text
 }

@@ -1,0 +1,138 @@
+//! Makes a directory equal to one of its snapshots, with ordinary mutations that transfer no data.
+
+use futures::TryStreamExt;
+use futures::future::ready;
+use heronfs_proto::index::{Attributes, Condition, Entry, IndexError, RemoveMode, Snapshot};
+use heronfs_proto::path::{Name, RemotePath};
+
+use super::Difference;
+use crate::{Client, Error, Result, WriteOptions};
+
+const MAX_CONCURRENT_CHANGES: usize = 128;
+
+/// What [`Client::restore_snapshot`] has changed.
+#[derive(Clone, Debug, Default)]
+pub struct RestorationSummary {
+    /// The files, links and directories that were created or replaced.
+    pub restored_count: u64,
+    /// The entries that the snapshot does not have.
+    pub removed_count: u64,
+    /// In a volume that retains no versions, the snapshot of the state before the restoration.
+    pub previous_state: Option<Snapshot>,
+}
+
+impl Client {
+    /// Makes `directory` equal to its snapshot `name`, and creates it if it was removed. What that replaces
+    /// or removes is retained. It is not atomic, and a repeat continues after an error.
+    pub async fn restore_snapshot(
+        &self,
+        directory: &RemotePath,
+        name: &Name,
+    ) -> Result<RestorationSummary> {
+        let (source, root) = self.pin_snapshot(directory, name).await?;
+        let previous_state = self.save_unretained_state(directory, name).await?;
+        let target = match self.pin_directory(directory).await? {
+            Some(target) => target,
+            None => {
+                let entry = self.create_directory(directory, WriteOptions::default()).await?;
+                RemotePath::from_node(directory.volume.clone(), entry.node_id())
+            }
+        };
+        // A name must be free before it gets another type, and each new entry sets its parent's time.
+        let removed_count = self.remove_added_entries(&source, &target).await?;
+        let restored_count = self.copy_changed_entries(&source, &target).await?;
+        self.restore_directory_attributes(&source, &target, root).await?;
+        Ok(RestorationSummary { restored_count, removed_count, previous_state })
+    }
+
+    /// Takes a snapshot if the restoration would otherwise discard versions.
+    async fn save_unretained_state(
+        &self,
+        directory: &RemotePath,
+        name: &Name,
+    ) -> Result<Option<Snapshot>> {
+        let info = self.get_volume_info(&directory.volume).await?;
+        let differences = self.diff_snapshot(directory, name, None);
+        let mut replaced = differences.try_filter(|it| ready(it.new.is_some()));
+        if !info.retention.is_zero() || replaced.try_next().await?.is_none() {
+            return Ok(None);
+        }
+        let name = Name::try_from(format!("before-restore-{}", info.sequence))?;
+        self.create_snapshot(directory, &name).await.map(Some)
+    }
+
+    async fn remove_added_entries(&self, source: &RemotePath, target: &RemotePath) -> Result<u64> {
+        let mut removed_prefix: Option<String> = None;
+        let is_removal_root = move |pair: &Difference| {
+            let is_root = pair.old.is_none()
+                && !removed_prefix.as_ref().is_some_and(|prefix| pair.path.starts_with(prefix));
+            if is_root && pair.is_directory() {
+                removed_prefix = Some(format!("{}/", pair.path));
+            }
+            is_root
+        };
+        self.apply_to_pairs(source, target, is_removal_root, |pair| async move {
+            let mode = if pair.is_directory() { RemoveMode::Recursive } else { RemoveMode::File };
+            match self.remove(&target.join(&pair.path)?, mode, Condition::Always).await {
+                Err(Error::Index(IndexError::NotFound(_))) => Ok(0),
+                result => result,
+            }
+        })
+        .await
+    }
+
+    async fn copy_changed_entries(&self, source: &RemotePath, target: &RemotePath) -> Result<u64> {
+        let is_needed = |pair: &Difference| {
+            pair.old.is_some() && (pair.new.is_none() || !pair.is_directory() && pair.is_change())
+        };
+        self.apply_to_pairs(source, target, is_needed, |pair| async move {
+            let (path, options) = (target.join(&pair.path)?, WriteOptions::default());
+            match pair.is_directory() {
+                true => self.create_directory(&path, options).await?,
+                false => self.copy(&source.join(&pair.path)?, None, &path, options).await?,
+            };
+            Ok(1)
+        })
+        .await
+    }
+
+    async fn restore_directory_attributes(
+        &self,
+        source: &RemotePath,
+        target: &RemotePath,
+        root: Entry,
+    ) -> Result<()> {
+        let is_needed = |pair: &Difference| match (&pair.old, &pair.new) {
+            (Some(old), Some(new)) if old.is_directory() => {
+                pair.is_change() || old.modified != new.modified
+            }
+            _ => false,
+        };
+        let set_attributes = |Difference { path, old, .. }| async move {
+            let Some(old) = old else { return Ok(0) };
+            let (mode, modified) = (Some(old.mode), Some(old.modified));
+            let attributes = Attributes { mode, modified, metadata: Some(old.copy_metadata()) };
+            self.set_attributes(&target.join(&path)?, Condition::Always, attributes)
+                .await
+                .map(|_| 1)
+        };
+        self.apply_to_pairs(source, target, is_needed, set_attributes).await?;
+        set_attributes(Difference { path: String::new(), old: Some(root), new: None })
+            .await
+            .map(drop)
+    }
+
+    /// Runs `change` for each pair of entries that `is_selected`, and returns the sum of its results.
+    async fn apply_to_pairs<Change: Future<Output = Result<u64>>>(
+        &self,
+        source: &RemotePath,
+        target: &RemotePath,
+        mut is_selected: impl FnMut(&Difference) -> bool,
+        change: impl Fn(Difference) -> Change,
+    ) -> Result<u64> {
+        let pairs = self.pair_entries(source, Some(target));
+        let changes = pairs.try_filter(move |pair| ready(is_selected(pair))).map_ok(change);
+        let counts = changes.try_buffer_unordered(MAX_CONCURRENT_CHANGES);
+        counts.try_fold(0, |total, count| ready(Ok(total + count))).await
+    }
+}
