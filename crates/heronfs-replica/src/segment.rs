@@ -26,9 +26,10 @@ pub(crate) struct Segment {
     pub dead_chunks: ChunkBitmap,
     /// The publisher has a state for this segment that is not the default.
     pub is_published: bool,
-    /// The local peer's tier when it moved its copy to a better one. It moves no later copy while it has
-    /// that tier, so moves end even if receivers fail or views differ.
+    /// The local peer's tier when it last moved its copy away, and the number of its moves with that tier.
+    /// They are limited, so moves end even if receivers fail or views differ.
     pub moved_from_tier: Option<AvailabilityTier>,
+    pub move_count: u8,
     /// This segment's share of the totals in a status report.
     pub histogram: SegmentHistogram,
     /// The time of the next evaluation.
@@ -118,6 +119,7 @@ impl Segment {
             dead_chunks: 0,
             is_published: false,
             moved_from_tier: None,
+            move_count: 0,
             histogram: SegmentHistogram::default(),
             deadline: Deadline::default(),
             activity: None,

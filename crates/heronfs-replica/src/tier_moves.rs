@@ -1,4 +1,4 @@
-//! Slow background moves to better availability tiers.
+//! Slow background moves to better availability tiers, and to fewer holders.
 //!
 //! The local peer scans its segments, and *offers* one at a time by setting its guest flag. The copy
 //! then moves as that of a guest does.
@@ -12,6 +12,7 @@ use heronfs_ring::{PeerInfo, SWARM_PEERS_PER_SIDE, View};
 use crate::ReplicaControl;
 use crate::backoff::Deadline;
 use crate::drop::take_chunks;
+use crate::plan::merge::select_merge_mover;
 use crate::plan::rank::PeerClass;
 use crate::plan::tier::select_tier_move;
 use crate::segment::Segment;
@@ -28,6 +29,8 @@ const MOVE_BYTES_PER_SECOND: f64 = (2 << 20) as f64;
 const OFFER_TIMEOUT: Duration = Duration::from_secs(30);
 /// The next move waits for the refill of this one, for at most this long.
 const MOVE_TIMEOUT: Duration = Duration::from_secs(3600);
+/// A whole copy moves away once. A mover can get a part of a scattered segment back from a later move.
+const MAX_PARTIAL_MOVE_COUNT: u8 = 4;
 
 #[derive(Debug)]
 pub(crate) struct TierMoves {
@@ -63,6 +66,11 @@ impl TierMoves {
     }
 }
 
+/// Returns how often `local` has moved `segment` away while it had its present tier.
+fn count_moves(segment: &Segment, local: &PeerInfo) -> u8 {
+    if segment.moved_from_tier == local.availability_tier { segment.move_count } else { 0 }
+}
+
 impl ReplicaControl {
     /// Does the next step of the current move, or of the scan.
     pub(crate) fn continue_tier_moves(&mut self, now: BootTime, view: &View) {
@@ -82,12 +90,14 @@ impl ReplicaControl {
             let census = self.take_census(now, view, segment);
             let is_complete = segment.get_stored_chunks() == 0
                 && census.select_below(self.config.parameters.target_copies) == 0;
-            if has_started {
-                self.table[index].moved_from_tier = view.local().availability_tier;
-            }
             let timeout = if has_started { MOVE_TIMEOUT } else { OFFER_TIMEOUT };
             if !is_complete && !offer.is_withdrawn && now - offer.start_time < timeout {
                 return now;
+            }
+            if has_started {
+                let segment = &mut self.table[index];
+                segment.move_count = count_moves(segment, view.local()) + 1;
+                segment.moved_from_tier = view.local().availability_tier;
             }
             self.table.mark_dirty(index);
         }
@@ -99,17 +109,17 @@ impl ReplicaControl {
     /// Offers the next segment that should move. Returns the time of the next step.
     fn continue_scan(&mut self, now: BootTime, view: &View) -> BootTime {
         let (local, tier) = (&**view.local(), view.local().get_availability_tier());
-        if local.link_busy
-            || !view.is_view_stable()
-            || !view.list_neighbors().any(|it| it.get_availability_tier().is_worth_move_from(tier))
-            || self.absences.is_mass_absence
-        {
+        if local.link_busy || !view.is_view_stable() || self.absences.is_mass_absence {
             return now + SCAN_INTERVAL;
         }
+        let has_better_neighbor =
+            view.list_neighbors().any(|it| it.get_availability_tier().is_worth_move_from(tier));
         let start_index = self.tier_moves.cursor;
         for index in start_index..self.table.get_end_index().min(start_index + SCAN_BATCH_COUNT) {
             self.tier_moves.cursor = index + 1;
             if let Some(segment) = self.table.get_segment(index)
+                && (has_better_neighbor
+                    || segment.records.iter().any(|it| it.held & !segment.held != 0))
                 && self.is_next_mover(now, view, segment)
             {
                 let offer = Offer {
@@ -136,14 +146,15 @@ impl ReplicaControl {
         if segment.held == 0
             || segment.has_activity()
             || segment.is_dead()
-            || segment.moved_from_tier == local.availability_tier
             || now < self.move_delay.get_move_time(key)
         {
             return false;
         }
         let Some(swarm) = view.get_swarm(key) else { return false };
         let census = self.take_census(now, view, segment);
-        let is_settled = census.select_below(self.config.parameters.target_copies) == 0
+        let max_move_count = if segment.held == census.known { 1 } else { MAX_PARTIAL_MOVE_COUNT };
+        let is_settled = count_moves(segment, local) < max_move_count
+            && census.select_below(self.config.parameters.target_copies) == 0
             && census.counts.select_at_least(MAX_COPIES + 1) == 0
             && census.replicas.iter().all(|replica| {
                 (replica.state.pulling, replica.state.flags) == (0, SegmentFlags::default())
@@ -154,26 +165,32 @@ impl ReplicaControl {
             return false;
         }
         let members = Vec::from_iter(swarm.list_members().map(|peer| &**peer));
+        // A peer of 0.2.0 ranks by other rules, and could claim the refill.
+        if members.iter().any(|peer| peer.availability_tier.is_none()) {
+            return false;
+        }
+        let segment_bytes = self.estimate_bytes(census.known);
+        let holdings = Vec::from_iter(census.list_holders().map(|it| (it.peer, it.state.held)));
+        let can_receive = |peer: &PeerInfo| self.can_receive_move(view, key, &members, peer);
         // After an upload with slow targets, the chunks of a segment have different holders.
-        let mut remaining = segment.held;
+        let (mut remaining, mut has_tier_move) = (census.known, false);
         while remaining != 0 {
             let bit = take_chunks(remaining, 1);
             let select_alike = |held: ChunkBitmap| if held & bit != 0 { held } else { !held };
-            remaining &= !census
-                .list_holders()
-                .fold(ChunkBitmap::MAX, |all, it| all & select_alike(it.state.held));
-            let holders = census.list_holders().filter(|holder| holder.state.held & bit != 0);
-            let holders = Vec::from_iter(holders.map(|holder| holder.peer));
-            if select_tier_move(key, self.estimate_bytes(census.known), &members, &holders)
-                .is_some_and(|it| {
-                    it.mover.peer_id() == local.peer_id()
-                        && self.can_receive_move(view, key, &members, it.receiver)
-                })
-            {
-                return true;
+            remaining &=
+                !holdings.iter().fold(ChunkBitmap::MAX, |all, it| all & select_alike(it.1));
+            let holders =
+                holdings.iter().filter(|(_, held)| held & bit != 0).map(|(peer, _)| *peer);
+            match select_tier_move(key, segment_bytes, &members, &Vec::from_iter(holders)) {
+                Some(it) if !can_receive(it.receiver) => {}
+                Some(it) if it.mover.peer_id() == local.peer_id() => return true,
+                tier_move => has_tier_move |= tier_move.is_some(),
             }
         }
-        false
+        // A merge before the moves to better tiers could move a chunk twice.
+        !has_tier_move
+            && select_merge_mover(key, segment_bytes, &holdings, can_receive)
+                .is_some_and(|mover| mover.peer_id() == local.peer_id())
     }
 
     /// Returns whether `receiver`, one of the `members` of the swarm of `key`, can take a copy now.

@@ -2,6 +2,7 @@
 
 pub(crate) mod drop;
 pub(crate) mod fill;
+pub(crate) mod merge;
 pub(crate) mod pull;
 pub(crate) mod rank;
 pub(crate) mod tier;

@@ -6,7 +6,9 @@ use heronfs_proto::ring::PeerInfo;
 use heronfs_proto::transfer::TrafficClass;
 use heronfs_proto::{BootTime, ChunkBitmap, MIN_COPIES};
 
-use super::rank::{BEST_TIER_COPY_COUNT, PeerClass, RankPurpose, Ranking, compute_rendezvous_hash};
+use super::rank::{
+    BEST_TIER_COPY_COUNT, PeerClass, RankPurpose, Ranking, compute_rendezvous_hash, has_tier_space,
+};
 use super::{Context, Schedule, drop, fill};
 use crate::ReplicaConfig;
 use crate::counts::CopyCounts;
@@ -300,7 +302,14 @@ impl<'a> Planner<'a> {
             census.replicas.iter().filter(|it| it.peer.get_availability_tier() <= best_tier);
         let best_counts: CopyCounts =
             best_replicas.map(|it| it.state.held | it.state.pulling).collect();
-        let lacks_best_tier = deficit & best_counts.select_below(BEST_TIER_COPY_COUNT as u8) != 0;
+        let best_count = (0..BEST_TIER_COPY_COUNT)
+            .find(|&count| deficit & best_counts.select_below(count as u8 + 1) != 0);
+        let has_better_receiver = swarm.list_placement_members().any(|peer| {
+            let state = census.get_state(peer.peer_id());
+            peer.get_availability_tier() <= best_tier
+                && best_count.is_some_and(|count| has_tier_space(peer, count))
+                && deficit & !(state.held | state.pulling) != 0
+        });
         for peer in swarm.list_members() {
             let peer_id = peer.peer_id();
             let state = census.get_state(peer_id);
@@ -315,7 +324,7 @@ impl<'a> Planner<'a> {
                 // A fill gets 1% of a busy downlink, which costs more than a further partial holder.
                 // So does a copy that would then move to a better tier.
                 let is_costly = peer.downlink_busy
-                    || lacks_best_tier
+                    || has_better_receiver
                         && best_tier.is_worth_move_from(peer.get_availability_tier());
                 let is_holder = state.held | state.pulling != 0 && (is_repair || !is_costly);
                 // A repaired copy is surplus when the absent holders return, so it may become a guest.

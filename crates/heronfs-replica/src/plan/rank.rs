@@ -36,6 +36,12 @@ pub(crate) fn get_free_bytes(peer: &PeerInfo) -> u64 {
     compute_share(peer.capacity_bytes, PULL_LIMIT_PERCENT).saturating_sub(peer.used_bytes)
 }
 
+/// Returns whether the tier of `peer` earns it a segment that has `copy_count` copies on that or better tiers.
+pub(super) fn has_tier_space(peer: &PeerInfo, copy_count: usize) -> bool {
+    let percent = TIER_SPACE_PERCENTS[copy_count.min(BEST_TIER_COPY_COUNT - 1)];
+    peer.used_bytes < compute_share(peer.capacity_bytes, percent)
+}
+
 /// Returns the bytes of new data that a peer whose chunks use `used_bytes` still stores.
 pub fn get_upload_room_bytes(used_bytes: u64, capacity_bytes: u64) -> u64 {
     compute_share(capacity_bytes, OFFER_LIMIT_PERCENT).saturating_sub(used_bytes)
@@ -224,10 +230,8 @@ impl<'a> Ranking<'a> {
     /// Returns the tier by which `candidate` ranks for the next copy.
     fn get_effective_tier(&self, candidate: &Candidate<'_>) -> AvailabilityTier {
         let (peer, tier) = (candidate.peer, candidate.peer.get_availability_tier());
-        let copy_count = self.tier_copy_counts[tier.get_index()].min(BEST_TIER_COPY_COUNT - 1);
         let has_space = self.purpose == RankPurpose::Keep
-            || peer.used_bytes
-                < compute_share(peer.capacity_bytes, TIER_SPACE_PERCENTS[copy_count]);
+            || has_tier_space(peer, self.tier_copy_counts[tier.get_index()]);
         // Copies that share a zone can fail together, so the tier then also ranks those in other zones.
         let best_count = self.tier_copy_counts[self.tier_range.0.get_index()];
         let shared_count = if candidate.zone_copy_count == 0 { self.shared_zone_count } else { 0 };

@@ -30,10 +30,6 @@ pub fn select_tier_move<'a>(
     members: &[&'a PeerInfo],
     holders: &[&'a PeerInfo],
 ) -> Option<TierMove<'a>> {
-    // A peer of 0.2.0 ranks by other rules, and could claim the refill.
-    if members.iter().any(|peer| peer.availability_tier.is_none()) {
-        return None;
-    }
     let receivers = members.iter().copied().take(2 * PLACEMENT_PEERS_PER_SIDE).filter(|peer| {
         PeerClass::from(*peer) == PeerClass::HasRoom
             && get_free_bytes(peer) >= segment_bytes

@@ -9,6 +9,7 @@ mod eviction;
 mod fill;
 mod gossip;
 mod lag;
+mod merges;
 mod moves;
 mod packs;
 mod rank;

@@ -88,7 +88,9 @@ fn each_chunk_of_a_scattered_segment_gets_four_copies_on_the_best_tier() {
     let mut cluster =
         start_with_partial_holders(&[low, low, high, high], &[[low; 4], [high; 4]].concat());
     cluster.advance_time(seconds(600));
-    assert_eq!((find_min_server_count(&cluster), cluster.pull_count), (4, 2 * CHUNK_COUNT));
+    // Each chunk moves to two servers, and once more so that two other holders remain.
+    assert_eq!((find_min_server_count(&cluster), cluster.pull_count), (4, 3 * CHUNK_COUNT));
+    assert_eq!(cluster.list_holders(create_segment_id(0)).len(), 6);
     cluster.assert_copy_count(create_segment_id(0), 6);
 }
 
