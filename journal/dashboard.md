@@ -46,3 +46,17 @@ CI failed with an empty repair chart. The rate was the difference between two an
 9 MiB between two crawls contributed nothing. That was a fault of the product, not a race of the test: the same hides the first
 seconds of every new peer. A first answer now counts from the start of its process. The test also accepts kB/s, because on a loaded
 machine that start can be many seconds ago; a unit test has the exact rates.
+
+## Checking only what a lost peer held
+
+Each loss of a peer repeated the whole `fsck`, so the page of a large volume was never green.
+
+| option | verdict |
+|---|---|
+| The holders of each range of paths | Small, but a rename moves a file into a range that is not checked again. Not built. |
+| The holders of each segment (chosen) | About 100 bytes for each: 27 MB for 60 TB, and 350 MB for 600 TB with 50 million packed files (calculated). |
+
+A confirmation stays valid while its peer answers every crawl and its counters show no restart, withdrawal or drop. The drops matter: without them, three recorded holders could have moved a chunk
+to the peers that were then lost. So a segment with 3 valid confirmations has 3 copies, and the loss of one of 6 holders needs no question at all.
+
+The index cannot list the files that are newer than a version, so a volume that has changed is listed again. Its holders are asked only about the new segments.

@@ -75,7 +75,8 @@ mod unsettled_requests;
 mod write;
 
 pub use admin::{
-    FileHealth, FsckSummary, MemberStatus, PeerRelease, RecoveryOutcome, RingCrawl, UpgradeStatus,
+    CopyCache, FileHealth, FsckSummary, MemberStatus, PeerRelease, RecoveryOutcome, RingCrawl,
+    UpgradeStatus,
 };
 pub use client::Client;
 pub use config::{ClientConfig, DEFAULT_TIMEOUT, Sharing};

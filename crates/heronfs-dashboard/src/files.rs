@@ -6,8 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use heronfs_client::{Client, FsckSummary, Name, RemotePath, Result};
-use heronfs_proto::PeerId;
+use heronfs_client::{Client, CopyCache, FsckSummary, Name, RemotePath, Result};
+use heronfs_proto::index::VolumeInfo;
+use heronfs_proto::{PeerId, VolumeId};
 use serde::Serialize;
 use tokio::sync::Semaphore;
 use tokio::task::{AbortHandle, JoinSet};
@@ -22,8 +23,8 @@ use crate::{ClusterState, SharedState};
 const MAX_CONCURRENT_CHECKS: usize = 8;
 /// The page lists this many files, those with the fewest copies.
 const MAX_LISTED_FILE_COUNT: usize = 100;
-/// While nothing changes and nothing is at risk, the check repeats this often.
-const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(600);
+/// A check without a cache repeats this often, or after [`ROUTINE_INTERVAL_FACTOR`] of its durations.
+const FULL_CHECK_INTERVAL: Duration = Duration::from_secs(600);
 /// While only writes or returning peers change the result, the interval is this many check durations.
 const ROUTINE_INTERVAL_FACTOR: u32 = 10;
 
@@ -50,6 +51,29 @@ impl VolumeCheck {
         self.checked_at.is_none()
             || self.loss_count != ring.loss_count
             || !self.holder_ids.iter().all(|&peer_id| ring.is_online(peer_id))
+    }
+}
+
+/// What the checks of one volume have learned since the last full one began.
+#[derive(Default)]
+struct CheckHistory {
+    cache: CopyCache,
+    /// The ring's `crawl_count` at the start of the last check.
+    crawl_count: u64,
+    /// The ID, epoch and sequence number of the volume before the last listing, and its result, if
+    /// no file was at risk and `cache` still has every segment.
+    listing: Option<((VolumeId, u64, u64), FsckSummary)>,
+}
+
+impl CheckHistory {
+    /// Begins a check: discards the confirmations of the peers that have changed since the last one.
+    fn forget_changed_holders(&mut self, state: &SharedState) {
+        let mut peer_ids = self.cache.list_holder_ids();
+        let state = state.lock();
+        peer_ids.retain(|&peer_id| !state.ring.report.has_kept_copies(peer_id, self.crawl_count));
+        self.crawl_count = state.ring.report.crawl_count;
+        drop(state);
+        self.cache.forget_holders(&peer_ids);
     }
 }
 
@@ -157,31 +181,41 @@ pub(crate) async fn watch_files(client: &Client, shared_state: &SharedState) {
     }
 }
 
-/// Checks every file of `volume`, and again whenever the result may have changed.
+/// Checks every file of `volume`, and whenever the result may have changed, the segments of the
+/// changed holders and the new files.
 async fn watch_volume(client: Client, state: SharedState, volume: Name, permits: Arc<Semaphore>) {
-    let root = RemotePath::from_volume(volume.clone());
     let get_inputs = |state: &ClusterState| {
         let row = state.volumes.report.iter().find(|row| row.volume == volume);
         (state.ring.report.join_count, row.and_then(|row| row.usage))
     };
+    let (mut history, mut full_check_time) = (CheckHistory::default(), None);
     loop {
         // A volume waits for its index without a permit.
-        let answer = client.stat(&root).await;
+        let answer = client.get_volume_info(&volume).await;
         let permit = permits.acquire().await;
         let (start, inputs) = (Instant::now(), get_inputs(&state.lock()));
         let loss_count = state.lock().ring.report.loss_count;
+        if full_check_time.take_if(|time| *time <= start).is_some() {
+            history = CheckHistory::default();
+        }
+        history.forget_changed_holders(&state);
         let listed_file_count = inputs.1.unwrap_or_default().file_count;
         let check = VolumeCheck { loss_count, listed_file_count, ..VolumeCheck::default() };
         let result = match answer {
-            Ok(_) => check_volume(&client, &root, check).await,
+            Ok(_) => check_volume(&client, &volume, &mut history, check).await,
             Err(error) => Err(error),
         };
         drop(permit);
         // Checks take at most half of the time, but the timeouts of an outage add no pause.
         let duration = if result.is_ok() { start.elapsed() } else { Duration::ZERO };
+        let is_full_check = result.is_ok() && full_check_time.is_none();
+        if is_full_check {
+            full_check_time =
+                Some(start + FULL_CHECK_INTERVAL.max(duration * ROUTINE_INTERVAL_FACTOR));
+        }
         record_check(&mut state.lock(), &volume, result);
-        sleep(duration).await;
-        while start.elapsed() < IDLE_CHECK_INTERVAL {
+        sleep(if is_full_check { Duration::ZERO } else { duration }).await;
+        while full_check_time.is_none_or(|time| Instant::now() < time) {
             sleep(MAX_PAUSE).await;
             let state = state.lock();
             let is_urgent = state.files.report.volumes.get(&volume).is_some_and(|check| {
@@ -215,14 +249,32 @@ fn record_check(state: &mut ClusterState, volume: &Name, result: Result<VolumeCh
 
 async fn check_volume(
     client: &Client,
-    root: &RemotePath,
+    volume: &Name,
+    history: &mut CheckHistory,
     mut check: VolumeCheck,
 ) -> Result<VolumeCheck> {
     check.checked_at = Some(read_clock());
-    let mut files = client.check_files(root);
+    let VolumeInfo { volume_id, epoch, sequence, .. } = client.get_volume_info(volume).await?;
+    let position = (volume_id, epoch, sequence);
+    let listing = history.listing.take().filter(|listing| listing.0 == position);
+    let is_healthy = client.recheck_segments(&history.cache).await?;
+    match listing.filter(|_| is_healthy) {
+        Some((_, summary)) => check.summary = summary,
+        None => list_files(client, volume, &history.cache, &mut check).await?,
+    }
+    history.listing = check.files_at_risk.is_empty().then(|| (position, check.summary.clone()));
+    Ok(VolumeCheck { holder_ids: history.cache.list_holder_ids(), ..check })
+}
+
+async fn list_files(
+    client: &Client,
+    volume: &Name,
+    cache: &CopyCache,
+    check: &mut VolumeCheck,
+) -> Result<()> {
+    let mut files = client.check_files_with_cache(&RemotePath::from_volume(volume.clone()), cache);
     while let Some(file) = files.try_next().await? {
         check.summary.add_file(&file);
-        check.holder_ids.extend(&file.holder_ids);
         if file.is_at_risk() {
             check.files_at_risk.insert(FileRow {
                 min_copy_count: file.get_min_copy_count(),
@@ -234,5 +286,5 @@ async fn check_volume(
             }
         }
     }
-    Ok(check)
+    Ok(())
 }

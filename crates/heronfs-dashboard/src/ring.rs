@@ -34,6 +34,8 @@ pub(crate) struct RingReport {
     /// Increases whenever a peer starts to answer.
     #[serde(skip)]
     pub join_count: u64,
+    #[serde(skip)]
+    pub crawl_count: u64,
 }
 
 #[derive(Serialize)]
@@ -69,6 +71,9 @@ struct PeerAnswer {
     counters: PeerCounters,
     #[serde(skip)]
     uptime_seconds: u64,
+    /// The `crawl_count` since which the peer has answered, and has neither lost nor dropped a copy.
+    #[serde(skip)]
+    unchanged_since: u64,
     #[serde(skip)]
     time: f64,
 }
@@ -87,20 +92,29 @@ impl RingReport {
         let mut sample = Sample { time: now, peer_count: crawl.peers.len(), ..Sample::default() };
         let mut previous_rows = std::mem::take(&mut self.peers);
         let mut has_upload = false;
+        self.crawl_count += 1;
         for status in &crawl.peers {
             for (sum, count) in sample.copy_histogram.iter_mut().zip(status.copy_histogram) {
                 *sum += count;
             }
-            let (contact, answer) = (status.summary.contact, PeerAnswer::new(status, now));
+            let contact = status.summary.contact;
+            let mut answer = PeerAnswer::new(status, self.crawl_count, now);
             let previous_row = previous_rows.remove(&contact.peer_id);
-            self.join_count += u64::from(previous_row.as_ref().is_none_or(|row| !row.is_online));
+            let has_joined = previous_row.as_ref().is_none_or(|row| !row.is_online);
+            self.join_count += u64::from(has_joined);
             let previous = previous_row.and_then(|row| row.answer);
             if let Some(last_crawl) = self.history.back() {
                 sample.repair_bytes_per_second +=
                     answer.compute_pull_rate(previous.as_ref(), last_crawl.time);
             }
             if let Some(previous) = previous {
-                self.loss_count += u64::from(answer.may_have_lost_copies(&previous));
+                let has_loss = answer.may_have_lost_copies(&previous);
+                self.loss_count += u64::from(has_loss);
+                let has_drop =
+                    answer.counters.dropped_chunk_count != previous.counters.dropped_chunk_count;
+                if !(has_joined || has_loss || has_drop) {
+                    answer.unchanged_since = previous.unchanged_since;
+                }
                 has_upload |= answer.counters.uploaded_bytes > previous.counters.uploaded_bytes;
             }
             let row = PeerRow::new(contact, Some(&status.summary), Some(status), Some(answer), now);
@@ -140,6 +154,16 @@ impl RingReport {
         self.peers.get(&peer_id).is_some_and(|row| row.is_online)
     }
 
+    /// Returns whether `peer_id` still has each live chunk that it had when `crawl_count` was reached.
+    pub fn has_kept_copies(&self, peer_id: PeerId, crawl_count: u64) -> bool {
+        let answer = self
+            .peers
+            .get(&peer_id)
+            .filter(|row| row.is_online)
+            .and_then(|row| row.answer.as_ref());
+        answer.is_some_and(|answer| answer.unchanged_since <= crawl_count)
+    }
+
     /// Returns whether the last crawl saw a chunk below the minimum copy count. The chunks of an
     /// upload in progress are among those.
     pub fn has_chunks_at_risk(&self) -> bool {
@@ -173,7 +197,7 @@ impl PeerRow {
 }
 
 impl PeerAnswer {
-    fn new(status: &PeerStatus, time: f64) -> Self {
+    fn new(status: &PeerStatus, crawl_count: u64, time: f64) -> Self {
         Self {
             used_bytes: status.summary.used_bytes,
             capacity_bytes: status.summary.capacity_bytes,
@@ -183,6 +207,7 @@ impl PeerAnswer {
             incarnation: status.incarnation,
             counters: status.counters,
             uptime_seconds: status.uptime_seconds,
+            unchanged_since: crawl_count,
             time,
         }
     }
@@ -228,6 +253,7 @@ mod tests {
             incarnation: Incarnation(process),
             counters: PeerCounters { pulled_bytes, ..PeerCounters::default() },
             uptime_seconds,
+            unchanged_since: 0,
             time,
         }
     }

@@ -1,8 +1,9 @@
 //! The live copy count of every chunk of a set of files, from the holders themselves.
 
+mod copy_cache;
 mod copy_counter;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::channel::mpsc;
@@ -12,9 +13,10 @@ use heronfs_proto::admin::COPY_HISTOGRAM_BUCKETS;
 use heronfs_proto::control::Holder;
 use heronfs_proto::index::{Entry, ListedEntry};
 use heronfs_proto::path::RemotePath;
-use heronfs_proto::{CHUNKS_PER_SEGMENT, ChunkBitmap, MIN_COPIES, PeerId, SegmentId};
+use heronfs_proto::{CHUNKS_PER_SEGMENT, ChunkBitmap, MIN_COPIES, SegmentId};
 
-use self::copy_counter::{ConfirmedCopies, CopyCounter};
+pub use self::copy_cache::CopyCache;
+use self::copy_counter::{ConfirmedCopies, CopyCounter, has_minimum};
 use crate::sequence::{Copies, list_file_chunks};
 use crate::{Client, ErrorKind, Result};
 
@@ -38,8 +40,6 @@ pub struct FileHealth {
     pub entry: Entry,
     /// Element `i` counts the chunks with `i` live copies, and the last also those with more.
     pub copy_histogram: CopyHistogram,
-    /// The peers whose copies were counted.
-    pub holder_ids: BTreeSet<PeerId>,
 }
 
 impl FileHealth {
@@ -118,6 +118,51 @@ impl Client {
         path: &RemotePath,
         is_counted: Arc<dyn Fn(&Holder) -> bool + Send + Sync>,
     ) -> impl Stream<Item = Result<FileHealth>> + Send + Unpin + use<> {
+        self.run_check(path, is_counted, None)
+    }
+
+    /// Like [`Self::check_files`], but a segment with 3 holders in `cache` has those copies, without a
+    /// question. The other results are added to `cache`.
+    pub fn check_files_with_cache(
+        &self,
+        path: &RemotePath,
+        cache: &CopyCache,
+    ) -> impl Stream<Item = Result<FileHealth>> + Send + Unpin + use<> {
+        self.run_check(path, Arc::new(|_| true), Some(cache.clone()))
+    }
+
+    /// Counts the copies of the segments that have fewer than 3 holders in `cache`, without a listing.
+    /// Returns whether each of their chunks has 3; a deleted one has none. Unless it returns `true`,
+    /// `cache` lacks segments until the next complete [`Self::check_files_with_cache`].
+    pub async fn recheck_segments(&self, cache: &CopyCache) -> Result<bool> {
+        let segments = cache.take_unconfirmed_segments();
+        if segments.is_empty() {
+            return Ok(true);
+        }
+        let counter = CopyCounter::new(self.clone(), Arc::new(|_| true)).await;
+        let batches =
+            segments.chunks(PARTS_PER_BATCH as usize).map(|it| it.iter().copied().collect());
+        let checks = stream::iter(Vec::from_iter(batches)).map(|mut segments: BTreeMap<_, _>| {
+            let counter = &counter;
+            async move {
+                let copies = counter.count_copies(&segments).await?;
+                let short_count = segments
+                    .extract_if(.., |id, chunks| !has_minimum(&copies, *id, *chunks))
+                    .count();
+                cache.insert_copies(&segments, &copies);
+                Ok(short_count == 0)
+            }
+        });
+        let results = checks.buffer_unordered(MAX_CONCURRENT_BATCHES);
+        results.try_fold(true, |all, is_healthy| std::future::ready(Ok(all && is_healthy))).await
+    }
+
+    fn run_check(
+        &self,
+        path: &RemotePath,
+        is_counted: Arc<dyn Fn(&Holder) -> bool + Send + Sync>,
+        cache: Option<CopyCache>,
+    ) -> impl Stream<Item = Result<FileHealth>> + Send + Unpin + use<> {
         let (client, root) = (self.clone(), path.clone());
         let checks = stream::once(async move {
             let counter = CopyCounter::new(client.clone(), is_counted).await;
@@ -130,7 +175,7 @@ impl Client {
             });
             let checks = batches.map_ok(move |batch| {
                 let _listing = &listing;
-                spawn_task(check_batch(counter.clone(), batch))
+                spawn_task(check_batch(counter.clone(), cache.clone(), batch))
             });
             checks.try_buffered(MAX_CONCURRENT_BATCHES)
         });
@@ -179,14 +224,21 @@ fn spawn_task<T: Send + 'static>(
 }
 
 /// Omits the versions that were discarded during the check.
-async fn check_batch(counter: CopyCounter, batch: Batch) -> Result<Vec<FileHealth>> {
+async fn check_batch(
+    counter: CopyCounter,
+    cache: Option<CopyCache>,
+    batch: Batch,
+) -> Result<Vec<FileHealth>> {
     let (client, chunk_size) = (counter.client(), counter.client().parameters().chunk_size);
     let chunks = Vec::from_iter(batch.iter().map(|(_, entry)| list_file_chunks(chunk_size, entry)));
     let mut segments = BTreeMap::<SegmentId, ChunkBitmap>::new();
     for (segment_id, copies) in chunks.iter().flatten() {
         *segments.entry(*segment_id).or_default() |= copies.chunks;
     }
-    let confirmed = counter.count_copies(segments).await?;
+    let cached = cache.as_ref().map(|cache| cache.take_confirmed_copies(&mut segments));
+    let mut confirmed = counter.count_copies(&segments).await?;
+    cache.inspect(|cache| cache.insert_copies(&segments, &confirmed));
+    confirmed.extend(cached.into_iter().flatten());
     let files = batch
         .into_iter()
         .zip(&chunks)
@@ -213,15 +265,13 @@ fn describe_file(
     chunks: &Copies,
     confirmed: &ConfirmedCopies,
 ) -> FileHealth {
-    let (mut copy_histogram, mut holder_ids) = (CopyHistogram::default(), BTreeSet::new());
+    let mut copy_histogram = CopyHistogram::default();
     for (segment_id, copies) in chunks {
         let holders = || confirmed.get(segment_id).into_iter().flatten();
         for chunk_id in segment_id.list_chunks(copies.chunks) {
             let copy_count = holders().filter(|(_, held)| held & chunk_id.bit() != 0).count();
             copy_histogram[copy_count.min(COPY_HISTOGRAM_BUCKETS - 1)] += 1;
         }
-        holder_ids
-            .extend(holders().filter(|(_, held)| held & copies.chunks != 0).map(|(id, _)| id));
     }
-    FileHealth { path, entry, copy_histogram, holder_ids }
+    FileHealth { path, entry, copy_histogram }
 }

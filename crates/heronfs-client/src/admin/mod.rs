@@ -14,7 +14,7 @@ mod volumes;
 use std::time::Duration;
 
 pub use crawl::RingCrawl;
-pub use fsck::{FileHealth, FsckSummary};
+pub use fsck::{CopyCache, FileHealth, FsckSummary};
 pub use recovery::{MemberStatus, RecoveryOutcome};
 pub use upgrade::{PeerRelease, UpgradeStatus};
 

@@ -7,7 +7,7 @@ use std::process::Stdio;
 use std::thread;
 
 use futures::TryStreamExt;
-use heronfs_client::{Client, ClientConfig, Credential, RemotePath, WriteOptions};
+use heronfs_client::{Client, ClientConfig, CopyCache, Credential, RemotePath, WriteOptions};
 use heronfs_proto::index::{MAX_BATCH_LENGTH, Mutation};
 use serde_json::json;
 use tokio::runtime::Runtime;
@@ -304,4 +304,35 @@ fn retire_removes_a_chunk_file_that_returns_corrupt() {
     fs::write(&path, content).unwrap();
     cluster.run(&["retire", &peer.address().to_string()]).expect_success();
     assert_eq!(peer.list_chunks().unwrap(), []);
+}
+
+#[test]
+fn cached_check_asks_only_about_new_files_and_the_segments_of_forgotten_holders() {
+    let (cluster, runtime) = (TestCluster::start(6), Runtime::new().unwrap());
+    let (client, cache) = (create_admin_client(&cluster, &runtime), CopyCache::default());
+    let list_unreadable_paths = || {
+        let files = client.check_files_with_cache(&"/data".parse().unwrap(), &cache);
+        let files: Vec<_> = runtime.block_on(files.try_collect()).unwrap();
+        Vec::from_iter(files.iter().filter(|it| it.is_unreadable()).map(|it| it.path.to_string()))
+    };
+    let forget_and_recheck = |peer_count| {
+        cache.forget_holders(&cache.list_holder_ids().into_iter().take(peer_count).collect());
+        runtime.block_on(client.recheck_segments(&cache)).unwrap()
+    };
+    cluster.put("/data/checked", &generate_content("checked", 2 * CHUNK_BYTES));
+    wait_until(|| {
+        assert!(list_unreadable_paths().is_empty() && forget_and_recheck(6));
+        (cache.list_holder_ids().len() == 6).then_some(()).ok_or("copies are missing".to_owned())
+    });
+    cluster.put("/data/new", b"is not in the cache");
+    // A question about any chunk now finds no copy.
+    for peer in cluster.peers() {
+        fs::rename(peer.data_directory().join("chunks"), peer.data_directory().join("away"))
+            .unwrap();
+    }
+    assert!(forget_and_recheck(3));
+    assert_eq!(list_unreadable_paths(), ["/data/new"]);
+    assert!(!runtime.block_on(client.recheck_segments(&cache)).unwrap());
+    assert!(!forget_and_recheck(1));
+    assert_eq!(list_unreadable_paths(), ["/data/checked", "/data/new"]);
 }

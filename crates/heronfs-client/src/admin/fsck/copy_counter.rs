@@ -35,6 +35,17 @@ const MIN_SILENCE: Duration = Duration::from_millis(250);
 /// The chunks that each holder of each segment has confirmed.
 pub(super) type ConfirmedCopies = BTreeMap<SegmentId, Vec<(PeerId, ChunkBitmap)>>;
 
+/// Returns whether each of `chunks` of `segment_id` has 3 or more `copies`.
+pub(super) fn has_minimum(
+    copies: &ConfirmedCopies,
+    segment_id: SegmentId,
+    chunks: ChunkBitmap,
+) -> bool {
+    let holders = || copies.get(&segment_id).into_iter().flatten();
+    let count_copies = |bit| holders().filter(|(_, held)| held & bit != 0).count();
+    segment_id.list_chunks(chunks).all(|it| count_copies(it.bit()) >= MIN_COPIES.into())
+}
+
 #[derive(Clone)]
 pub(super) struct CopyCounter(Arc<SharedState>);
 
@@ -77,9 +88,9 @@ impl CopyCounter {
     /// Returns the copies of the chunks of `segments`, which are of one volume.
     pub async fn count_copies(
         &self,
-        segments: BTreeMap<SegmentId, ChunkBitmap>,
+        segments: &BTreeMap<SegmentId, ChunkBitmap>,
     ) -> Result<ConfirmedCopies> {
-        let mut segments = Vec::from_iter(segments);
+        let mut segments = Vec::from_iter(segments.iter().map(|(id, chunks)| (*id, *chunks)));
         segments.sort_by_cached_key(|(segment_id, _)| segment_id.ring_key());
         let (mut groups, mut chunk_count) = (Vec::<Vec<_>>::new(), 0);
         for (segment_id, chunks) in segments {
@@ -105,10 +116,7 @@ impl CopyCounter {
         let mut hashes = self.fetch_hashes(&group).await?;
         let mut copies = self.ask_holders(&hashes, 1).await?;
         for (segment_id, chunks) in group {
-            let holders = || copies.get(&segment_id).into_iter().flatten();
-            let count_copies = |bit| holders().filter(|(_, held)| held & bit != 0).count();
-            if segment_id.list_chunks(chunks).all(|it| count_copies(it.bit()) >= MIN_COPIES.into())
-            {
+            if has_minimum(&copies, segment_id, chunks) {
                 hashes.remove(&segment_id);
             } else {
                 copies.remove(&segment_id);
