@@ -36,7 +36,7 @@ const MIN_BATCHED_LEASE_REMAINDER: Duration = Duration::from_secs(3);
 #[derive(Clone)]
 pub struct File {
     version: Arc<PinnedVersion>,
-    read_ahead: Arc<Mutex<ReadAhead>>,
+    pub(super) read_ahead: Arc<Mutex<ReadAhead>>,
     hold: Option<Arc<VersionHold>>,
     /// Whether streams may start while the version is only retained.
     reads_retained: bool,
