@@ -164,9 +164,10 @@ impl Client {
         self.shared.progress.take_snapshot()
     }
 
-    /// Waits briefly until the index knows of discarded uploads. Call it before the process exits.
+    /// Waits briefly until the index knows of discarded uploads and leases. Call it before the process exits.
     pub async fn close(&self) {
         self.spawn_spare_release();
+        self.suspend_directory_leases();
         self.write_state().directory_reservations.closing.cancel();
         self.shared.cleanup_tasks.close();
         let _ = tokio::time::timeout(CLOSE_TIMEOUT, self.shared.cleanup_tasks.wait()).await;
@@ -272,7 +273,9 @@ impl Client {
         // A peer closes the connection on a far larger request, which would be retried in vain.
         check_request_size(mutations.len(), measure_encoded_size(&mutations))?;
         self.settle_requests(group.clone()).await?;
-        let (now, mutation_count, nonce) = (BootTime::now(), mutations.len(), rand::random());
+        let own_write = self.start_own_write(group, &mutations);
+        let nonce = own_write.as_ref().map_or_else(rand::random, |write| write.get_nonce());
+        let (now, mutation_count) = (BootTime::now(), mutations.len());
         let call = MutateCall::new(
             now,
             self.router(),
@@ -286,6 +289,7 @@ impl Client {
         if results.len() != mutation_count {
             return Err(Error::from_unexpected_reply(results));
         }
+        own_write.into_iter().for_each(|write| write.finish(&results));
         let results = results.into_iter().skip(lock_ids.len());
         Ok(results.map(|result| result.map_err(Error::from)).collect())
     }

@@ -12,7 +12,7 @@ use heronfs_proto::path::{Name, RemotePath, VolumePath};
 use heronfs_proto::{BootTime, FeatureLevel};
 
 use crate::error::expect_reply;
-use crate::leases::wait_for_directory_leases;
+use crate::leases::wait_for_name_leases;
 use crate::sequence::list_file_chunks;
 use crate::{Client, Error, Result};
 
@@ -53,7 +53,10 @@ impl WriteOptions {
 impl Client {
     /// Returns the current entry at `path`.
     pub async fn stat(&self, path: &RemotePath) -> Result<Entry> {
-        self.stat_version(path, None).await
+        match self.stat_leased_entry(path).await {
+            Some(result) => result,
+            None => self.stat_version(path, None).await,
+        }
     }
 
     /// Returns a current or retained `version` of `path`, or the current entry if it is `None`.
@@ -194,7 +197,7 @@ impl Client {
         };
         let entry = self.mutate_entry(destination, mutation).await?;
         if entry.is_directory() {
-            wait_for_directory_leases().await;
+            wait_for_name_leases().await;
         }
         Ok(entry)
     }
@@ -255,7 +258,7 @@ impl Client {
         }
         let removed_count = self.remove_entries(path, mode, condition).await?;
         if mode.may_remove_directory(removed_count) {
-            wait_for_directory_leases().await;
+            wait_for_name_leases().await;
         }
         Ok(removed_count)
     }

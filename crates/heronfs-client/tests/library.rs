@@ -15,7 +15,7 @@ use heronfs_client::{
     WriteOptions,
 };
 use heronfs_proto::hash_tree::hash_content;
-use heronfs_proto::index::{DIRECTORY_LEASE_DURATION, Mutation, RemoveMode};
+use heronfs_proto::index::{Mutation, NAME_LEASE_DURATION, RemoveMode};
 use support::EmbeddedCluster;
 
 fn parse_path(text: &str) -> RemotePath {
@@ -350,7 +350,7 @@ async fn rename_or_removal_of_a_directory_outlasts_the_leases_on_its_name() {
     let [directory, file, renamed] = ["/data/old", "/data/old/file", "/data/new"].map(parse_path);
     let check_duration = async |mutation: BoxFuture<'_, bool>| {
         let started_at = Instant::now();
-        assert!(mutation.await && started_at.elapsed() >= DIRECTORY_LEASE_DURATION);
+        assert!(mutation.await && started_at.elapsed() >= NAME_LEASE_DURATION);
     };
     for mode in [RemoveMode::EmptyDirectory, RemoveMode::Single, RemoveMode::Recursive] {
         client.create_directory(&directory, WriteOptions::default()).await.unwrap();
@@ -455,7 +455,7 @@ async fn write_that_reuses_the_name_of_a_directory_outlasts_the_leases_on_it() {
         let started_at = Instant::now();
         client.mutate(&path.volume, mutation).await.unwrap();
         client.create_directory(&path, WriteOptions::default()).await.unwrap();
-        assert!(started_at.elapsed() >= DIRECTORY_LEASE_DURATION, "round {index}");
+        assert!(started_at.elapsed() >= NAME_LEASE_DURATION, "round {index}");
     }
 }
 

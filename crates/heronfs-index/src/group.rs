@@ -248,8 +248,8 @@ impl Group {
     fn poll_applied(&mut self, context: &mut Context) -> StorageResult {
         for applied in self.store_mut().poll_applied(&context.host.database)? {
             match (applied, self.get_leader_mut()) {
-                (Applied::Command { index, response }, Some(leader)) => {
-                    leader.proposals.record_response(context.now, index, response);
+                (Applied::Command { index, response, changes }, Some(leader)) => {
+                    leader.proposals.record_response(context.now, index, response, changes);
                 }
                 (Applied::Command { .. }, None) => {}
                 (Applied::GrantRemoval(removal), _) => {

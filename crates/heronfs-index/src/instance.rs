@@ -6,6 +6,7 @@ use heronfs_proto::consensus::{
     CatchUpMessage, Configuration, MemberId, MemberState, MessageBody, RaftMessage,
     RaftMessageKind, SnapshotPage,
 };
+use heronfs_proto::index::LEASE_SESSION_TIMEOUT;
 use heronfs_proto::{BootTime, Contact, PeerId};
 use raft::eraftpb::MessageType;
 
@@ -46,6 +47,8 @@ pub(crate) struct Instance {
     acknowledgements: Acknowledgements,
     /// The group's time according to the last leader, for this member's next term as leader.
     known_time: Option<KnownTime>,
+    /// No directory lease for which this member has answered a leader is used after this time.
+    pub(crate) lease_expiry: BootTime,
     last_append: BootTime,
     /// Present while committed entries wait for [`APPLY_DELAY`].
     apply_deadline: Option<BootTime>,
@@ -68,6 +71,7 @@ impl Instance {
             source: Source::default(),
             acknowledgements: Acknowledgements::default(),
             known_time: None,
+            lease_expiry: BootTime::ZERO,
             last_append: context.now,
             apply_deadline: None,
         })
@@ -157,6 +161,10 @@ impl Instance {
     ) {
         let (kind, term, round) = (message.kind, message.term, message.round);
         let known_time = message.group_time.map(|time| KnownTime { time, known_at: context.now });
+        if let Some(remainder) = message.lease_remainder {
+            let expiry = context.now + remainder.min(LEASE_SESSION_TIMEOUT);
+            self.lease_expiry = self.lease_expiry.max(expiry);
+        }
         if kind == RaftMessageKind::PreVote && self.get_leader(context.now).is_some() {
             // The candidate's question is a reason to verify that the leader is alive.
             if self.leader.is_none() {
@@ -252,6 +260,7 @@ impl Instance {
     pub(crate) fn update_role(&mut self, context: &mut Context) {
         let leading_term = self.node.is_leader().then_some(self.node.raft.term);
         if let Some(leader) = self.leader.take_if(|leader| Some(leader.term) != leading_term) {
+            self.lease_expiry = self.lease_expiry.max(leader.proposals.leases.get_expiry());
             leader.resign(context);
             self.monitor = LeaderMonitor::new(context.now);
         }
@@ -260,7 +269,8 @@ impl Instance {
         {
             tracing::info!(group = %context.group_id, term, "this peer leads the index group");
             (self.catch_up, context.host.has_led) = (None, true);
-            self.leader = Some(Box::new(Leader::new(context.now, &self.node, self.known_time)));
+            let leader = Leader::new(context.now, &self.node, self.known_time, self.lease_expiry);
+            self.leader = Some(Box::new(leader));
         }
     }
 
@@ -363,6 +373,7 @@ impl Instance {
         let mut messages = std::mem::take(&mut self.node.raft.msgs);
         let durable_index = self.node.store().durability.log_index;
         self.acknowledgements.limit_messages(&mut messages, self.node.raft.term, durable_index);
+        let leader_expiry = self.leader.as_ref().map(|it| it.proposals.leases.get_expiry());
         for message in messages {
             let member_id = MemberId(message.to);
             let Some(contact) = self.node.get_contact(member_id) else { continue };
@@ -388,6 +399,11 @@ impl Instance {
                 if message.kind == RaftMessageKind::Heartbeat {
                     message.group_time = self.known_time.map(|time| time.extrapolate(context.now));
                 }
+                // In the other responses, each round trip would extend the leader's own time.
+                let is_vote = message.kind == RaftMessageKind::VoteResponse;
+                let expiry = leader_expiry.or(is_vote.then_some(self.lease_expiry));
+                message.lease_remainder =
+                    expiry.filter(|expiry| context.now < *expiry).map(|it| it - context.now);
                 context.send(contact, MessageBody::Raft(message));
             }
         }

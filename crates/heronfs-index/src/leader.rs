@@ -8,6 +8,7 @@ mod directory_leases;
 mod disk_space;
 mod followers;
 mod membership;
+mod name_leases;
 mod proposals;
 mod slow_disks;
 mod three_voters;
@@ -19,7 +20,8 @@ use std::time::Duration;
 use heronfs_proto::consensus::{
     Availability, Configuration, LogPosition, MemberId, MemberState, MessageBody,
 };
-use heronfs_proto::{BootTime, Contact};
+use heronfs_proto::index::{IndexRequest, Query};
+use heronfs_proto::{BootTime, Contact, Identity};
 use raft::eraftpb::MessageType;
 
 use self::catch_ups::CatchUps;
@@ -68,11 +70,16 @@ pub(crate) struct Leader {
 }
 
 impl Leader {
-    pub(crate) fn new(now: BootTime, node: &RaftNode, known_time: Option<KnownTime>) -> Self {
+    pub(crate) fn new(
+        now: BootTime,
+        node: &RaftNode,
+        known_time: Option<KnownTime>,
+        lease_expiry: BootTime,
+    ) -> Self {
         Self {
             term: node.raft.term,
             followers: Followers::new(now, node),
-            proposals: Proposals::default(),
+            proposals: Proposals::new(lease_expiry),
             membership: Membership::default(),
             clock: Clock::new(now, known_time),
             commit_quorum: CommitQuorum::default(),
@@ -89,6 +96,24 @@ impl Leader {
 
     pub(crate) fn resign(self, context: &mut Context) {
         self.proposals.return_queued(context);
+    }
+
+    /// Accepts a request that a voter has forwarded.
+    pub(crate) fn queue_request(
+        &mut self,
+        context: &mut Context,
+        node: &RaftNode,
+        origin: Origin,
+        identity: Identity,
+        request: IndexRequest,
+    ) {
+        match request {
+            IndexRequest::Query { query: Query::Lease(request), .. } => {
+                let group = (node, &self.followers);
+                self.proposals.leases.queue_request(context, group, origin, identity, request)
+            }
+            request => self.proposals.queue_request(context, origin, identity, request),
+        }
     }
 
     pub(crate) fn get_known_time(&self) -> Option<KnownTime> {

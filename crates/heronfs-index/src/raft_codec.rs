@@ -74,6 +74,7 @@ pub(crate) fn from_raft_message(message: &Message) -> Option<RaftMessage> {
         round: message.context[..].try_into().map_or(0, u64::from_le_bytes),
         entries: message.entries.iter().map(from_raft_entry).collect(),
         group_time: None,
+        lease_remainder: None,
     })
 }
 

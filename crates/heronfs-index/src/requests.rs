@@ -155,6 +155,7 @@ impl Requests {
             return self.forward_request(pending);
         };
         match (query, consistency, tentative_index) {
+            (Query::Lease(_), ..) => self.forward_request(pending),
             // `answer_reads` forwards a `GetBlobStatuses` if a blob is dead.
             (_, Consistency::Tentative, Some(index)) => {
                 self.tentative_reads.push_back((pending, index))

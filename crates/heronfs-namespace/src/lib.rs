@@ -6,6 +6,7 @@
 mod access;
 mod blobs;
 mod block_references;
+mod changes;
 mod children;
 mod command;
 mod directory_snapshots;
@@ -20,6 +21,7 @@ mod fixtures;
 mod generations;
 mod holds;
 mod keys;
+mod leased_pages;
 mod listing;
 mod locks;
 mod migration;
@@ -47,12 +49,15 @@ mod tree;
 mod validation;
 mod volume_deletion;
 
-use heronfs_proto::index::{DeletedVolume, IndexResponse, Query, UnixTime};
+use heronfs_proto::index::{
+    DeletedVolume, DirectoryRead, IndexError, IndexResponse, LeasedPage, Mutation, Query, UnixTime,
+};
 use heronfs_proto::path::Name;
 use heronfs_proto::{ChunkSize, GrantRemoval, Identity, RingKey, VolumeId};
 use redb::{ReadOnlyTable, ReadTransaction, TableDefinition, WriteTransaction};
 use serde::{Deserialize, Serialize};
 
+pub use crate::changes::{Changes, Prediction, Redirection};
 pub use crate::command::{Command, Operation, Proposer, ReplayRules};
 pub use crate::error::StorageError;
 pub use crate::snapshot::SnapshotPage;
@@ -73,6 +78,15 @@ pub enum Genesis {
         /// The chunk size of the cluster.
         chunk_size: ChunkSize,
     },
+}
+
+/// The effects of a command beyond its response.
+#[derive(Debug)]
+pub struct Effects {
+    /// The access that it has taken away.
+    pub grant_removals: Vec<GrantRemoval>,
+    /// The directories whose leases it has invalidated.
+    pub changes: Changes,
 }
 
 /// One state in a database: a redb table of its own. The handle holds no data.
@@ -123,18 +137,19 @@ impl Namespace {
         transaction: &WriteTransaction,
         command: &Command,
     ) -> Result<IndexResponse, StorageError> {
-        Ok(self.apply_and_list_grant_removals(transaction, command)?.0)
+        Ok(self.apply_with_effects(transaction, command)?.0)
     }
 
-    /// Like [`Self::apply`], and also returns the access that `command` has taken away.
-    pub fn apply_and_list_grant_removals(
+    /// Like [`Self::apply`], and also returns what others must learn of `command`.
+    pub fn apply_with_effects(
         &self,
         transaction: &WriteTransaction,
         command: &Command,
-    ) -> Result<(IndexResponse, Vec<GrantRemoval>), StorageError> {
+    ) -> Result<(IndexResponse, Effects), StorageError> {
         let mut state = State::load(transaction.open_table(self.get_definition())?)?;
         let grants = state.list_named_grants(command.get_request().map(|(_, request)| request))?;
         let result = state.apply_command(command)?;
+        let changes = state.take_changes(command.get_request().map(|it| it.1), &result);
         state.save_header()?;
         let response = match command.get_request() {
             Some((identity, _)) => state.build_response(identity, result)?,
@@ -145,7 +160,28 @@ impl Namespace {
                 feature_level: None,
             },
         };
-        Ok((response, state.list_grant_removals(grants)?))
+        Ok((response, Effects { grant_removals: state.list_grant_removals(grants)?, changes }))
+    }
+
+    /// Returns which leases `mutations` of `identity` would invalidate.
+    pub fn predict_changes(
+        &self,
+        transaction: &ReadTransaction,
+        identity: &Identity,
+        mutations: &[Mutation],
+    ) -> Result<Prediction, StorageError> {
+        self.load_state(transaction)?.predict_changes(identity, mutations)
+    }
+
+    /// Returns the sequence number of the state, and the page that `read` selects for `identity`.
+    pub fn read_leased_page(
+        &self,
+        transaction: &ReadTransaction,
+        identity: &Identity,
+        read: &DirectoryRead,
+    ) -> Result<(u64, Result<LeasedPage, IndexError>), StorageError> {
+        let state = self.load_state(transaction)?;
+        Ok((state.header.sequence, error::split_failure(state.read_leased_page(identity, read))?))
     }
 
     /// Answers `query` for `identity`.

@@ -46,6 +46,9 @@ impl<T: Table> State<T> {
         Ok(match query {
             Query::GetFeatureLevel => Reply::FeatureLevel(self.get_feature_level()?),
             Query::GetSequence => Reply::Done,
+            Query::Lease(_) => {
+                return Err(IndexError::InvalidRequest("only a leader has leases".into()).into());
+            }
             Query::Stat { path, version } => {
                 Reply::Entry(self.resolve_version(path, *version)?.entry)
             }
@@ -197,6 +200,11 @@ impl<T: Table> State<T> {
             EntryKind::Symlink { .. } => return Err(self.refuse(IndexError::IsASymlink, path)),
         }
         check_reader_level(&node.entry, Some(reader_level))?;
+        self.open_node(node, range)
+    }
+
+    /// Opens the file `node` with the hashes of the first chunks in `range`.
+    pub fn open_node(&self, node: Node, range: &Range<u64>) -> Result<Opened> {
         let (chunk_size, layout) = (self.get_volume()?.chunk_size, Layout::from_entry(&node.entry));
         let mut chunk_ranges = BTreeMap::<usize, Range<u32>>::new();
         let slices = layout.iter_stored_slices(chunk_size, range.clone());

@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use crate::error::{Result, StorageError, split_failure};
 use crate::keys::{self, Key};
 use crate::records::Header;
-use crate::{Genesis, ReplayRules};
+use crate::{Changes, Genesis, ReplayRules};
 
 /// The number of entries, versions or uploads that one command removes before it stops, so that no
 /// command delays the log for long.
@@ -36,6 +36,8 @@ pub(crate) struct State<T> {
     pub rules: ReplayRules,
     /// From level 3, the name of the credential whose mutations are being applied.
     pub author: Option<String>,
+    /// What the command has written that a lease covers.
+    pub changes: Changes,
     /// The previous value of each key that the command has written, oldest first.
     undo_log: Vec<(Vec<u8>, Option<Vec<u8>>)>,
 }
@@ -86,6 +88,7 @@ impl<T: Table> State<T> {
             header,
             work_budget: WORK_BUDGET,
             author: None,
+            changes: Changes::default(),
             undo_log: Vec::new(),
         }
     }
@@ -185,13 +188,23 @@ impl<'a> WritableState<'a> {
         }
         let record = build_record(&key.bytes, value);
         let previous = self.table.insert(key.bytes.as_slice(), record.as_slice())?;
-        self.undo_log.push((key.bytes, previous.map(|record| record.value().to_vec())));
-        Ok(())
+        let previous = previous.map(|record| record.value().to_vec());
+        self.finish_write(key.bytes, previous)
     }
 
     pub fn delete<V>(&mut self, key: Key<V>) -> Result<(), StorageError> {
         let previous = self.table.remove(key.bytes.as_slice())?;
-        self.undo_log.push((key.bytes, previous.map(|record| record.value().to_vec())));
+        let previous = previous.map(|record| record.value().to_vec());
+        self.finish_write(key.bytes, previous)
+    }
+
+    fn finish_write(
+        &mut self,
+        key: Vec<u8>,
+        previous: Option<Vec<u8>>,
+    ) -> Result<(), StorageError> {
+        self.record_change_of_key(&key, previous.as_deref())?;
+        self.undo_log.push((key, previous));
         Ok(())
     }
 

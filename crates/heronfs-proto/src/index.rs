@@ -5,6 +5,7 @@ mod blob_key;
 mod entry;
 mod error;
 mod history;
+mod lease;
 mod limits;
 mod lock;
 mod metadata;
@@ -21,6 +22,7 @@ pub use blob_key::*;
 pub use entry::*;
 pub use error::*;
 pub use history::*;
+pub use lease::*;
 pub use limits::*;
 pub use lock::*;
 pub use metadata::*;
@@ -192,6 +194,14 @@ impl IndexResponse {
             Reply::Renewed { blob_ids, capability, .. } => {
                 (capability, blob_ids.clone(), Access::Read, 0)
             }
+            Reply::Lease(LeaseReply { page: Some(page), .. }) => {
+                let files =
+                    page.children.iter().filter(|it| matches!(it.1, LeasedChild::Opened(_)));
+                let blobs = files.flat_map(|(_, child)| &child.entry().blobs);
+                let blob_ids = Vec::from_iter(blobs.map(|blob| blob.blob_id));
+                let capability = Some(&mut page.capability).filter(|_| !blob_ids.is_empty())?;
+                (capability, blob_ids, Access::Read, 0)
+            }
             Reply::Uploads { blob_ids, capability } => {
                 (capability, blob_ids.clone(), Access::Write, u64::MAX)
             }
@@ -304,4 +314,6 @@ pub enum Reply {
     PreservedFiles(Page<ListedEntry, VersionCursor>),
     /// A page of protected directories.
     Protections(Page<ProtectedDirectory, crate::path::VolumePath>),
+    /// The recalls and the leases of a holder.
+    Lease(LeaseReply),
 }

@@ -3,21 +3,28 @@
 //! | answer | lease | why it is safe |
 //! |---|---|---|
 //! | The status of a version | [`LEASE_DURATION`] | A read may lag by 10 s. |
-//! | The directory at a path | [`DIRECTORY_LEASE_DURATION`] | Its rename or removal is acknowledged only after that time. |
+//! | The entries of a directory | Its session, 0.9 s from each renewal | The leader recalls it before another client changes them. |
+//! | The name of a directory whose parent has no such lease | [`NAME_LEASE_DURATION`] | Its rename or removal is acknowledged only after that time. |
 //! | The path of a node | 1 s | It only moves the kernel's entry of a directory. |
 //! | A volume's usage and access, the free space | [`VOLUME_LEASE_DURATION`] | The index checks each commit. |
 
 mod batches;
+mod directories;
+mod holder;
+mod lookups;
+mod sessions;
 mod table;
 mod version_lease;
 
 use std::time::Duration;
 
 use heronfs_proto::BootTime;
-use heronfs_proto::index::{DIRECTORY_LEASE_DURATION, Entry, NodeId, VersionId, VolumeInfo};
+use heronfs_proto::index::{Entry, NAME_LEASE_DURATION, NodeId, VersionId, VolumeInfo};
 use heronfs_proto::path::{Name, RemotePath, VolumePath};
 
 use self::batches::Batches;
+pub use self::holder::{LeaseHolder, Miss, OwnWrite, SentRequest};
+use self::sessions::Sessions;
 use self::table::LeaseTable;
 pub use self::version_lease::{LEASE_DURATION, Lease};
 use crate::{Client, Result};
@@ -28,13 +35,14 @@ const VOLUME_LEASE_DURATION: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub(crate) struct Leases {
     table: LeaseTable,
+    sessions: Sessions,
     version_batches: Batches<VersionId>,
     node_batches: Batches<NodeId>,
 }
 
 /// Waits until no client resolves a name from before the caller's change, with 5% for clock rates.
-pub(crate) async fn wait_for_directory_leases() {
-    tokio::time::sleep(DIRECTORY_LEASE_DURATION.mul_f64(1.05)).await;
+pub(crate) async fn wait_for_name_leases() {
+    tokio::time::sleep(NAME_LEASE_DURATION.mul_f64(1.05)).await;
 }
 
 impl Client {
@@ -56,19 +64,26 @@ impl Client {
 
     /// Follows a linearizable read from `requested_at` that has found `entry` at `path`. The deletion of
     /// a volume waits for no lease.
-    pub(crate) fn lease_directory(&self, path: &RemotePath, entry: &Entry, requested_at: BootTime) {
+    pub(crate) fn lease_name(&self, path: &RemotePath, entry: &Entry, requested_at: BootTime) {
         if entry.is_directory() && path.path.file_name().is_some() {
-            let directories = &mut self.lock_leases().table.directories;
-            directories.prune_answers(requested_at);
-            directories.insert_answer(path.clone(), requested_at, entry.node_id());
+            let names = &mut self.lock_leases().table.names;
+            names.prune_answers(requested_at);
+            names.insert_answer(path.clone(), requested_at, entry.node_id());
         }
     }
 
-    /// Returns the node of the directory at `path`, if [`Self::stat_or_open`] has found it so recently
-    /// that no rename or removal of it can have been acknowledged since.
-    pub fn find_leased_directory(&self, path: &RemotePath) -> Option<NodeId> {
-        let directories = &self.lock_leases().table.directories;
-        Some(directories.find_answer(path, BootTime::now(), DIRECTORY_LEASE_DURATION)?.1)
+    /// Returns whether a lease shows that the directory at `path` is still `known`, except for its times.
+    /// Without one on its parent, [`Self::stat_or_open`] must have found it so recently that no rename or
+    /// removal of it can have been acknowledged since.
+    pub fn is_leased_directory(&self, path: &RemotePath, known: &Entry) -> bool {
+        if let Some(child) =
+            self.peek_leases(&path.volume, |it, now| it.find_child(now, &path.path))
+        {
+            return child.is_some_and(|child| child.content.entry().equals_except_times(known));
+        }
+        let names = &self.lock_leases().table.names;
+        let answer = names.find_answer(path, BootTime::now(), NAME_LEASE_DURATION);
+        answer.is_some_and(|(_, node_id)| node_id == known.node_id())
     }
 
     /// Like [`Self::get_volume_info`], but returns an answer of the last 2 s if that `is_reusable`.

@@ -17,7 +17,7 @@ const MIN_PRUNED_COUNT: usize = 1024;
 pub(super) struct LeaseTable {
     pub versions: LeaseMap<(Name, VersionId), VersionStatus>,
     /// The node of the directory at each path.
-    pub directories: LeaseMap<RemotePath, NodeId>,
+    pub names: LeaseMap<RemotePath, NodeId>,
     /// `None` stands for a node that is removed.
     pub node_paths: LeaseMap<(Name, NodeId), Option<VolumePath>>,
     pub volumes: LeaseMap<Name, VolumeInfo>,

@@ -20,7 +20,7 @@ use std::time::Duration;
 use heronfs_cache::CachedExchange;
 use heronfs_exchange::{Exchange, ExchangeConfig, WorkerFactory};
 use heronfs_net::ControlPool;
-use heronfs_proto::index::{Consistency, Entry, IndexRequest, Query, Reply, VersionId};
+use heronfs_proto::index::{Consistency, Entry, IndexRequest, Opened, Query, Reply, VersionId};
 use heronfs_proto::path::RemotePath;
 use heronfs_proto::{BootTime, FeatureLevel};
 
@@ -78,14 +78,22 @@ impl Client {
         self.exchange().set_worker_factory(factory);
     }
 
-    /// Pins a version of the file `path` with one linearizable read of the index.
+    /// Pins a version of the file `path` with one linearizable read of the index, or from a lease.
     pub async fn open(&self, path: &RemotePath, options: OpenOptions) -> Result<File> {
+        if options.version.is_none()
+            && let Some(result) = self.open_leased_file(path).await
+        {
+            return result;
+        }
         self.open_with_consistency(path, &options, Consistency::Linearizable).await
     }
 
     /// Returns the current entry at `path`. A file of at most one chunk is opened too, by the same
     /// linearizable read.
     pub async fn stat_or_open(&self, path: &RemotePath) -> Result<(Entry, Option<File>)> {
+        if let Some(result) = self.find_leased_entry(path).await {
+            return result;
+        }
         let requested_at = BootTime::now();
         let query = match self.network().get_feature_level() >= FeatureLevel::LEVEL_3 {
             true => Query::StatOrOpenAtLevel {
@@ -106,7 +114,7 @@ impl Client {
             }
             reply => {
                 let entry = expect_reply!(reply, Reply::Entry(entry) => entry)?;
-                self.lease_directory(path, &entry, requested_at);
+                self.lease_name(path, &entry, requested_at);
                 Ok((entry, None))
             }
         }
@@ -170,6 +178,10 @@ impl Client {
             drop(prefetch);
         });
         result
+    }
+
+    pub(crate) fn build_file(&self, path: &RemotePath, opened: Opened, time: BootTime) -> File {
+        File::new(self.clone(), path.clone(), opened, time)
     }
 
     async fn open_with_consistency(

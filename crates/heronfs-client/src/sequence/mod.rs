@@ -24,3 +24,5 @@ pub(crate) use spare_blobs::SPARE_LIFETIME;
 pub use spare_blobs::{MAX_PACKED_BYTES, QUOTA_CHECK_BYTES, VolumeSpares};
 pub use splice::Splice;
 pub(crate) use splice_plan::has_partly_used_blocks;
+
+pub use crate::leases::{LeaseHolder, Miss, OwnWrite, SentRequest};

@@ -32,7 +32,7 @@ impl Client {
         let mutation =
             Mutation::DeleteSnapshot { directory: directory.path.clone(), name: name.clone() };
         self.mutate(&directory.volume, mutation).await?;
-        crate::leases::wait_for_directory_leases().await;
+        crate::leases::wait_for_name_leases().await;
         Ok(())
     }
 

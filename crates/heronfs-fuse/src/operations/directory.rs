@@ -1,4 +1,4 @@
-//! Directory listings. Each one is read from the index, page by page, and is never cached.
+//! Directory listings. Each page is read from the index or from a lease, and the kernel caches none.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -7,8 +7,7 @@ use fuser::{Errno, FileType, FopenFlags};
 use futures::future::ready;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use heronfs_client::{Error, RemotePath, VersionId};
-use heronfs_proto::index::ListedEntry;
+use heronfs_client::{Entry, Error, RemotePath, VersionId};
 use indexmap::IndexSet;
 
 use super::attributes::get_file_type;
@@ -150,8 +149,8 @@ impl FileSystem {
 
     /// A page can show a commit of this mount before its reply arrives. That version would be taken
     /// for another client's replacement, and so get another inode number.
-    async fn wait_for_listed_commits(&self, directory: &RemotePath, items: &[ListedEntry]) {
-        for ListedEntry { entry, .. } in items {
+    async fn wait_for_listed_commits(&self, directory: &RemotePath, items: &[(String, Entry)]) {
+        for (_, entry) in items {
             let inode = self.lock_inodes().find_by_node(&directory.volume, entry);
             if let Some(inode) =
                 inode.filter(|inode| inode.lock_state().entry().version < entry.version)
@@ -183,16 +182,14 @@ impl FileSystem {
                 let Some(start_after) = cursor else { return Ok::<_, Error>(None) };
                 file_system.client.wait_for_earlier_holders(&directory.volume).await?;
                 file_system.wait_for_queued_children(&directory).await?;
-                let page = file_system.client.list_page(&directory, false, start_after).await?;
+                let page = file_system.client.list_names(&directory, start_after).await?;
                 file_system.wait_for_listed_commits(&directory, &page.items).await;
                 let inodes = file_system.lock_inodes();
-                let items = Vec::from_iter(page.items.iter().map(|listed| {
-                    let name = listed.path.file_name().unwrap_or_default();
-                    let suffix = if listed.entry.is_directory() { "/" } else { "" };
+                let items = Vec::from_iter(page.items.into_iter().map(|(key, entry)| {
                     Ok(Item {
-                        position: Position::Key([name, suffix].concat()),
-                        file_type: get_file_type(&listed.entry),
-                        inode_number: inodes.predict_number(&directory.volume, &listed.entry),
+                        position: Position::Key(key),
+                        file_type: get_file_type(&entry),
+                        inode_number: inodes.predict_number(&directory.volume, &entry),
                     })
                 }));
                 Ok(Some((stream::iter(items), page.next.map(Some))))

@@ -24,9 +24,9 @@ const PREFETCH_BYTES: u64 = 128 << 10;
 const REPEAT_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl FileSystem {
-    /// Asks the index, so that an open sees every acknowledged write and rename.
+    /// Asks the client, so that an open sees every acknowledged write and rename.
     ///
-    /// The name of a directory has a short lease in the client. The kernel cannot do that: it
+    /// The client answers from its leases if it can. The kernel cannot do that: it
     /// starts a timeout only when the calling thread runs again (journal/mount-file-model.md).
     pub(crate) async fn look_up(
         self: &Arc<Self>,
@@ -148,10 +148,13 @@ impl FileSystem {
         thread_id: u32,
     ) -> Result<InodeAttributes> {
         let now = BootTime::now();
-        if let Some(node_id) = self.client.find_leased_directory(path) {
+        let known =
+            self.lock_inodes().find_by_name(&lookup.location).filter(|it| it.is_directory());
+        let known_entry = known.as_ref().map(|inode| inode.lock_state().entry().clone());
+        if known_entry.is_some_and(|entry| self.client.is_leased_directory(path, &entry)) {
             let mut inodes = self.lock_inodes();
             if let Some(inode) = inodes.find_by_name(&lookup.location)
-                && inode.lock_state().entry().node_id() == node_id
+                && known.is_some_and(|known| known.number == inode.number)
                 && lookup.preceding_number != Some(inode.number)
                 && !(thread_id == 0 && inodes.may_have_other_name(now, &inode, &lookup.location))
             {

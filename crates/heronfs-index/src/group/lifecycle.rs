@@ -10,6 +10,7 @@ use heronfs_proto::codec::encode;
 use heronfs_proto::consensus::{
     Configuration, Generation, GroupResponse, LogEntry, LogPosition, MemberState, MessageBody,
 };
+use heronfs_proto::index::LEASE_SESSION_TIMEOUT;
 use rand::RngExt;
 
 use super::Group;
@@ -229,6 +230,7 @@ impl Group {
         let last = self.idle_store.get_last_configuration().expect("a proposer has a log").clone();
         let (term, first_index) =
             (generation.first_term(), self.idle_store.log().get_last_position().index + 1);
+        let has_had_leader = Generation::from_term(last.position.term) > Generation(0);
         let mut entries = Vec::new();
         let mut configuration = build_founding_configuration(
             &last,
@@ -270,6 +272,10 @@ impl Group {
         );
 
         let instance = self.start_instance(context, configuration)?;
+        // No vote tells this leader of the directory leases that the last generation has granted.
+        if has_had_leader {
+            instance.lease_expiry = context.now + LEASE_SESSION_TIMEOUT;
+        }
         instance.node.raft.become_candidate();
         instance.node.raft.become_leader();
         instance.update_role(context);

@@ -99,11 +99,11 @@ impl Group {
             }
             MessageBody::Forward { token, identity, request } => {
                 let origin = Origin { sender, token };
-                match self.get_leader_mut() {
-                    Some(leader) => {
-                        leader.proposals.queue_request(context, origin, identity, request)
+                match &mut self.instance {
+                    Some(Instance { node, leader: Some(leader), .. }) => {
+                        leader.queue_request(context, node, origin, identity, request)
                     }
-                    None => origin.reply(context, IndexError::NotVoter.into()),
+                    _ => origin.reply(context, IndexError::NotVoter.into()),
                 }
             }
             MessageBody::ReadIndexReply { member_id, token, index } if member_id == own_id => {

@@ -1,64 +1,45 @@
-//! Delays the replies that follow the rename or removal of a directory.
+//! The leader's side of directory leases.
 //!
-//! Mounts resolve its old name until their leases end. The client that changed it waits that long,
-//! but other clients see the change at once, and their writes can build on it.
+//! 1. A write is proposed only once no other holder can use a lease on a directory that it changes.
+//! 2. A session is renewed, and a directory is read, only from a state with every entry that was
+//!    proposed before the request arrived. Every later write finds that session.
+//! 3. A renewal needs a heartbeat round. Those carry the end of the leases to the voters, and their
+//!    votes to the next leader, which proposes no change before then.
+
+mod holders;
+mod requests;
+mod writes;
 
 use heronfs_proto::BootTime;
-use heronfs_proto::index::{
-    DIRECTORY_LEASE_DURATION, IndexRequest, IndexResponse, Mutation, Outcome, RemoveMode, Reply,
-};
 
-/// A mutation that may take a directory's name, with its index in the batch.
-#[derive(Clone, Copy, Debug)]
-pub(super) enum NameChange {
-    Rename(usize),
-    Removal(usize, RemoveMode),
-}
+pub(super) use self::holders::HolderKey;
+use self::holders::Holders;
+use self::requests::LeaseRequests;
+use self::writes::Redirections;
+pub(super) use self::writes::{Clearance, WriteCheck};
 
-pub(super) fn list_name_changes(request: &IndexRequest) -> Vec<NameChange> {
-    let IndexRequest::Mutate { mutations, .. } = request else { return Vec::new() };
-    let changes = mutations.iter().enumerate().filter_map(|(index, mutation)| match mutation {
-        Mutation::Rename { .. } => Some(NameChange::Rename(index)),
-        Mutation::Remove { mode, .. } => Some(NameChange::Removal(index, *mode)),
-        _ => None,
-    });
-    changes.collect()
-}
-
-impl NameChange {
-    fn affects_directory(self, response: &IndexResponse) -> bool {
-        let Ok(Reply::Outcomes(outcomes)) = &response.result else { return false };
-        let (Self::Rename(index) | Self::Removal(index, _)) = self;
-        match (self, outcomes.get(index)) {
-            (Self::Rename(_), Some(Ok(Outcome::Entry(entry)))) => entry.is_directory(),
-            (Self::Removal(_, mode), Some(Ok(Outcome::Removed { entry_count, .. }))) => {
-                mode.may_remove_directory(*entry_count)
-            }
-            _ => false,
-        }
-    }
-}
-
-#[derive(Debug, Default)]
-pub(super) struct DirectoryLeases {
-    /// No mount resolves an outdated name after this time. `None` until the leader's first write.
-    expiry: Option<BootTime>,
+/// The leases of one term.
+#[derive(Debug)]
+pub(crate) struct DirectoryLeases {
+    holders: Holders,
+    requests: LeaseRequests,
+    redirections: Redirections,
+    /// No lease of an earlier leader is used after this time.
+    inherited_expiry: BootTime,
 }
 
 impl DirectoryLeases {
-    /// Follows the application of a request with `changes`, and returns the earliest time of its reply.
-    pub(super) fn record_response(
-        &mut self,
-        now: BootTime,
-        changes: &[NameChange],
-        response: &IndexResponse,
-    ) -> BootTime {
-        // 5% is for the rates of the clocks. The previous leader may have just moved a directory.
-        let expiry = now + DIRECTORY_LEASE_DURATION.mul_f64(1.05);
-        let reply_time = *self.expiry.get_or_insert(expiry);
-        if changes.iter().any(|change| change.affects_directory(response)) {
-            self.expiry = Some(expiry);
+    pub(super) fn new(inherited_expiry: BootTime) -> Self {
+        Self {
+            holders: Holders::default(),
+            requests: LeaseRequests::default(),
+            redirections: Redirections::default(),
+            inherited_expiry,
         }
-        reply_time
+    }
+
+    /// Returns the time after which no lease is used, unless a later request renews it.
+    pub(crate) fn get_expiry(&self) -> BootTime {
+        self.inherited_expiry.max(self.holders.get_last_expiry())
     }
 }

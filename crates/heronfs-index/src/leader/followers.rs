@@ -135,6 +135,11 @@ impl Followers {
     /// Returns the number of a round that begins after this call.
     pub(super) fn request_round(&mut self, now: BootTime) -> u64 {
         self.next_broadcast = now;
+        self.get_next_round()
+    }
+
+    /// Like [`Self::request_round`], but that round begins only once something else needs it.
+    pub(super) fn get_next_round(&self) -> u64 {
         self.round + 1
     }
 

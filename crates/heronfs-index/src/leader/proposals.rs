@@ -3,15 +3,16 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use heronfs_namespace::validate_request;
+use heronfs_namespace::{Changes, validate_request};
 use heronfs_proto::consensus::{MIN_VOTER_COUNT, MessageBody};
 use heronfs_proto::index::{IndexError, IndexRequest, IndexResponse, UnixTime};
 use heronfs_proto::{BootTime, FeatureLevel, Identity};
 
 use super::clock::Clock;
-use super::directory_leases::{DirectoryLeases, NameChange, list_name_changes};
+use super::directory_leases::{Clearance, DirectoryLeases, HolderKey, WriteCheck};
 use super::disk_space::{describe_shortage, get_accepted_writes};
 use super::followers::{Followers, has_enough_peers, is_write_quorum};
+use super::name_leases::{NameChange, NameLeases, list_name_changes};
 use super::three_voters::find_blocking_voter;
 use crate::context::{Context, Sender};
 use crate::node::RaftNode;
@@ -70,6 +71,7 @@ struct QueuedRequest {
     response: Option<PendingRead<IndexResponse>>,
     /// The job that finds out whether a write takes an expired reservation, at the given time.
     reservation_check: Option<(UnixTime, PendingRead<bool>)>,
+    lease_check: WriteCheck,
 }
 
 /// What the leader can do with a request now.
@@ -77,6 +79,7 @@ struct QueuedRequest {
 enum Admission {
     /// It needs a heartbeat round, or capacity.
     AwaitRound,
+    /// It needs the result of a job, or the end of leases.
     AwaitJob,
     Propose,
     /// Send the response once the entry with this index is on enough peers.
@@ -138,10 +141,13 @@ struct PendingReply {
     name_changes: Vec<NameChange>,
     /// It is not sent before this time.
     send_time: BootTime,
+    writer: Option<HolderKey>,
+    /// Present if the entry has invalidated leases that were not recalled before its proposal.
+    unrecalled_changes: Option<Changes>,
 }
 
 /// The requests that a leader has received and not answered.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct Proposals {
     reads: VecDeque<(Origin, Option<Barrier>)>,
     queued: VecDeque<QueuedRequest>,
@@ -150,17 +156,31 @@ pub(crate) struct Proposals {
     /// The commit index of the latest broadcast.
     announced_index: u64,
     announcement_deadline: Option<BootTime>,
-    directory_leases: DirectoryLeases,
+    name_leases: NameLeases,
+    pub(crate) leases: DirectoryLeases,
 }
 
 impl Proposals {
+    /// `lease_expiry` is the end of the directory leases of earlier leaders.
+    pub(super) fn new(lease_expiry: BootTime) -> Self {
+        Self {
+            reads: VecDeque::new(),
+            queued: VecDeque::new(),
+            replies: BTreeMap::new(),
+            announced_index: 0,
+            announcement_deadline: None,
+            name_leases: NameLeases::default(),
+            leases: DirectoryLeases::new(lease_expiry),
+        }
+    }
+
     pub(crate) fn queue_read_index(&mut self, origin: Origin) {
         if self.reads.len() < MAX_QUEUE_LENGTH {
             self.reads.push_back((origin, None));
         }
     }
 
-    pub(crate) fn queue_request(
+    pub(super) fn queue_request(
         &mut self,
         context: &mut Context,
         origin: Origin,
@@ -185,6 +205,7 @@ impl Proposals {
             barrier: None,
             response: None,
             reservation_check: None,
+            lease_check: WriteCheck::default(),
         });
     }
 
@@ -194,12 +215,20 @@ impl Proposals {
     }
 
     /// Records the result of applying the entry at `index`.
-    pub(crate) fn record_response(&mut self, now: BootTime, index: u64, response: IndexResponse) {
-        if let Some(reply) = self.replies.get_mut(&index).and_then(|replies| replies.first_mut())
-            && reply.response.is_none()
-        {
-            reply.send_time =
-                self.directory_leases.record_response(now, &reply.name_changes, &response);
+    pub(crate) fn record_response(
+        &mut self,
+        now: BootTime,
+        index: u64,
+        response: IndexResponse,
+        changes: Changes,
+    ) {
+        let reply = self.replies.get_mut(&index).and_then(|replies| replies.first_mut());
+        let reply = reply.filter(|reply| reply.response.is_none());
+        let writer = reply.as_ref().and_then(|reply| reply.writer);
+        let has_recalled = self.leases.record_changes(now, index, &changes, writer);
+        if let Some(reply) = reply {
+            reply.send_time = self.name_leases.record_response(now, &reply.name_changes, &response);
+            reply.unrecalled_changes = has_recalled.then_some(changes);
             reply.response = Some(response);
         }
     }
@@ -209,6 +238,7 @@ impl Proposals {
         for queued in self.queued {
             queued.origin.reply(context, IndexError::NotVoter.into());
         }
+        self.leases.return_requests(context);
     }
 
     pub(super) fn process_pending(
@@ -234,6 +264,7 @@ impl Proposals {
             queued.origin.reply(context, IndexError::Refused(reason).into());
         }
         self.send_replies(context, node);
+        self.leases.answer_requests(context, node, followers);
     }
 
     /// Broadcasts the commit index: at once if a follower needs it for a read. Otherwise the next
@@ -289,6 +320,7 @@ impl Proposals {
             >= MIN_VOTER_COUNT_WITHOUT_ROUND
             && is_write_quorum(node, |id| followers.is_heard_within(now, id, max_age));
         let accepted_writes = get_accepted_writes(context, node, followers);
+        let mut awaits_prediction = false;
         for mut queued in std::mem::take(&mut self.queued) {
             let is_confirmed = queued.barrier.is_some_and(|barrier| {
                 applied_index >= barrier.commit_index
@@ -311,15 +343,32 @@ impl Proposals {
                     match validate_request(request) {
                         Err(error) if is_confirmed => Admission::Reply(applied_index, error.into()),
                         Err(_) => Admission::AwaitRound,
-                        Ok(()) if clock.awaits_renewals() => {
-                            queued.poll_reservation_check(context, node, clock)
+                        Ok(()) => {
+                            let (write, check) =
+                                ((&queued.identity, request), &mut queued.lease_check);
+                            match self.leases.clear_write(
+                                context,
+                                node,
+                                write,
+                                check,
+                                awaits_prediction,
+                            ) {
+                                Clearance::Clear if clock.awaits_renewals() => {
+                                    queued.poll_reservation_check(context, node, clock)
+                                }
+                                Clearance::Clear => Admission::Propose,
+                                clearance => {
+                                    awaits_prediction |= clearance == Clearance::AwaitPrediction;
+                                    Admission::AwaitJob
+                                }
+                            }
                         }
-                        Ok(()) => Admission::Propose,
                     }
                 }
                 _ => Admission::AwaitRound,
             };
             let (origin, name_changes) = (queued.origin, list_name_changes(&queued.request));
+            let writer = HolderKey::from_write(&queued.identity, &queued.request);
             let (index, response) = match admission {
                 Admission::AwaitRound => {
                     let barrier =
@@ -338,6 +387,7 @@ impl Proposals {
                 }
                 Admission::Reply(index, response) => (index, Some(response)),
                 Admission::Propose => {
+                    self.leases.record_proposal(node, &queued.request, queued.lease_check);
                     let request = (queued.identity, queued.request);
                     let command = clock.build_command(context, Some(request));
                     (clock.propose_command(node, &command), None)
@@ -349,6 +399,8 @@ impl Proposals {
                 response,
                 name_changes,
                 send_time: BootTime::ZERO,
+                writer,
+                unrecalled_changes: None,
             };
             self.replies.entry(index).or_default().push(reply);
         }
@@ -362,7 +414,10 @@ impl Proposals {
         while let Some(entry) = self.replies.first_entry()
             && *entry.key() <= node.store().summary().index
         {
-            if !context.is_due(entry.get()[0].send_time) {
+            let PendingReply { send_time, writer, unrecalled_changes, .. } = &entry.get()[0];
+            let recall_deadline =
+                unrecalled_changes.as_ref().map(|it| self.leases.get_recall_deadline(it, *writer));
+            if !context.is_due(recall_deadline.unwrap_or(BootTime::ZERO).max(*send_time)) {
                 return;
             }
             let index = *entry.key();

@@ -1,6 +1,6 @@
 //! The state machine as jobs read and change it, and the summary of it that stays in memory.
 
-use heronfs_namespace::{Command, Namespace};
+use heronfs_namespace::{Changes, Command, Effects, Namespace};
 use heronfs_proto::consensus::LogEntry;
 use heronfs_proto::index::{IndexResponse, UnixTime};
 use heronfs_proto::{FeatureLevel, GrantRemoval};
@@ -39,8 +39,9 @@ impl StateSummary {
 
 /// A result of applying a command.
 #[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "nearly every value is a response")]
 pub(crate) enum Applied {
-    Command { index: u64, response: IndexResponse },
+    Command { index: u64, response: IndexResponse, changes: Changes },
     GrantRemoval(GrantRemoval),
 }
 
@@ -55,10 +56,10 @@ pub(super) fn apply_commands(
     for (entry, index) in entries.iter().zip(first_index..) {
         if !entry.is_configuration && !entry.data.is_empty() {
             let command = Command::decode(&entry.data)?;
-            let (response, removals) =
-                namespace.apply_and_list_grant_removals(transaction, &command)?;
-            results.push(Applied::Command { index, response });
-            results.extend(removals.into_iter().map(Applied::GrantRemoval));
+            let (response, Effects { grant_removals, changes }) =
+                namespace.apply_with_effects(transaction, &command)?;
+            results.push(Applied::Command { index, response, changes });
+            results.extend(grant_removals.into_iter().map(Applied::GrantRemoval));
         }
     }
     Ok(results)

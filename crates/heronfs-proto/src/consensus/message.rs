@@ -226,6 +226,9 @@ pub struct RaftMessage {
     /// The time of the group, in a leader's heartbeat. An idle group's log lacks it.
     #[serde(default)]
     pub group_time: Option<UnixTime>,
+    /// For how long directory leases may still be used, from a leader or in a vote.
+    #[serde(default)]
+    pub lease_remainder: Option<std::time::Duration>,
 }
 
 /// A log entry. Its index follows from its location.

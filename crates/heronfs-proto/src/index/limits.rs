@@ -45,7 +45,7 @@ pub const UPLOAD_TIMEOUT: Duration = Duration::from_secs(600);
 pub const UPLOAD_KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(60);
 /// A client may resolve a directory's name from an answer for this long after it sent the query.
 /// A client that renames or removes a directory therefore waits this long before it reports success.
-pub const DIRECTORY_LEASE_DURATION: Duration = Duration::from_millis(20);
+pub const NAME_LEASE_DURATION: Duration = Duration::from_millis(20);
 /// Another client can take a reserved name after this long without a renewal.
 pub const NAME_RESERVATION_TIMEOUT: Duration = Duration::from_secs(60);
 /// A reserved name that starts with this stands for a client's recent files in its directory.

@@ -130,6 +130,8 @@ pub enum Query {
     /// `Done`, or the error with which a snapshot or a protection would refuse a change of the file
     /// `path` at `time`, by default that of the last command. From feature level 3.
     CheckChange { path: VolumePath, time: Option<UnixTime> },
+    /// `Lease`, which only the leader answers. From feature level 3.
+    Lease(super::LeaseRequest),
 }
 
 impl Query {
