@@ -95,11 +95,38 @@ pub enum Request {
         offset: u64,
         length: u64,
     },
+    /// Acts on one of the directory's snapshots.
+    Snapshot {
+        snapshot_index: usize,
+        action: SnapshotAction,
+    },
+    /// Protects the directory without a delay, or lifts that.
+    SetProtection {
+        is_protected: bool,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SnapshotAction {
+    Create,
+    Delete,
+    List,
+    /// Reads a whole file.
+    Read {
+        name_index: usize,
+    },
 }
 
 impl Request {
     pub fn is_mutation(&self) -> bool {
-        matches!(self, Self::Put { .. } | Self::Delete { .. } | Self::Rename { .. })
+        matches!(
+            self,
+            Self::Put { .. }
+                | Self::Delete { .. }
+                | Self::Rename { .. }
+                | Self::SetProtection { .. }
+                | Self::Snapshot { action: SnapshotAction::Create | SnapshotAction::Delete, .. }
+        )
     }
 }
 
@@ -110,6 +137,8 @@ pub enum Response {
     DeletedOrAbsent,
     NotFound,
     ConditionFailed,
+    /// A protection has refused the change.
+    Denied,
     /// The file has one of these contents. Only a range of a few bytes matches several.
     Found(Vec<ContentId>),
     Listing(Files),

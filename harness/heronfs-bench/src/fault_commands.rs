@@ -48,6 +48,9 @@ pub struct RunArguments {
     /// Read through the cache of a peer, and also pause, kill and corrupt that
     #[arg(long)]
     cache: bool,
+    /// Also create, read and delete snapshots, and protect directories, with a retention of 0
+    #[arg(long)]
+    snapshots: bool,
     /// Enroll all but the index peers, with certificates of this lifetime
     #[arg(long, value_parser = parse_duration)]
     certificate_lifetime: Option<Duration>,
@@ -89,6 +92,7 @@ fn record_and_save(arguments: RunArguments) -> Result<History> {
         s3_client_count: arguments.s3_clients,
         has_partitions: arguments.partitions,
         has_cache: arguments.cache,
+        has_snapshots: arguments.snapshots,
         certificate_lifetime: (arguments.certificate_lifetime)
             .or(arguments.index_peers.map(|_| MachineTerms::default().certificate_lifetime)),
         index_peer_count: arguments.index_peers.map_or(0, usize::from),

@@ -1,7 +1,7 @@
 //! Refusing everything is not correct: each failure needs a fault that explains it.
 
 use super::Violation;
-use crate::history::{Fault, FaultKind, History, Operation};
+use crate::history::{Fault, FaultKind, History, Operation, Request, Response, SnapshotAction};
 
 /// No operation may fail while at most this many peers are down.
 pub const TOLERATED_PEER_COUNT: usize = 2;
@@ -19,6 +19,21 @@ fn explains_failure(fault: &Fault, operation: &Operation) -> bool {
         && fault.start <= operation.end
 }
 
+/// Returns whether `operation` may delete the snapshot that `read` reads, while that runs.
+pub(super) fn is_deletion_of_snapshot(operation: &Operation, read: &Operation) -> bool {
+    let Request::Snapshot { snapshot_index, .. } = read.request else { return false };
+    let may_apply_after_start = match operation.response {
+        Response::Acknowledged => operation.end >= read.start,
+        Response::Unknown(_) => true,
+        _ => false,
+    };
+    !read.request.is_mutation()
+        && operation.directory_index == read.directory_index
+        && operation.request == Request::Snapshot { snapshot_index, action: SnapshotAction::Delete }
+        && operation.start <= read.end
+        && may_apply_after_start
+}
+
 pub(super) fn check_operation<'a>(
     history: &History,
     operation: &'a Operation,
@@ -30,6 +45,7 @@ pub(super) fn check_operation<'a>(
     }
     let is_unexplained = operation.response.is_failure()
         && !operation.may_fail
-        && !history.faults.iter().any(|fault| explains_failure(fault, operation));
+        && !history.faults.iter().any(|fault| explains_failure(fault, operation))
+        && !history.operations.iter().any(|other| is_deletion_of_snapshot(other, operation));
     is_unexplained.then(|| Violation::new(operation, "failed with at most 2 peers down"))
 }

@@ -1,43 +1,102 @@
-//! Linearizability of one directory, as a map from names to contents.
+//! Linearizability of one directory, as a map from names to contents, with its snapshots and its
+//! protection.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use porcupine_rs::{CheckResult, Model, check_operations_timeout};
 
 use super::Violation;
-use crate::history::{Condition, Files, Operation, Request, Response};
+use crate::history::{Condition, Files, Operation, Request, Response, SnapshotAction};
 
 const CHECK_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug)]
 struct DirectoryModel;
 
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct DirectoryState {
+    files: Files,
+    snapshots: BTreeMap<usize, Files>,
+    is_protected: bool,
+}
+
 type Call = porcupine_rs::Operation<DirectoryModel>;
 
 impl Model for DirectoryModel {
-    type State = Files;
+    type State = DirectoryState;
     type Op = (Request, Response);
     type Metadata = ();
 
-    fn init() -> Files {
-        Files::default()
+    fn init() -> DirectoryState {
+        DirectoryState::default()
     }
 
-    fn step(files: &Files, (request, response): &Self::Op) -> (bool, Files) {
-        let (expected, next_files) = apply_request(files.clone(), *request);
+    fn step(state: &DirectoryState, (request, response): &Self::Op) -> (bool, DirectoryState) {
+        let mut next_state = state.clone();
+        let expected = next_state.apply_request(*request);
         let is_legal = match (response, &expected) {
             // Such a request never returns, so the search can also order it after all others.
-            (Response::Unknown(_) | Response::DeletedOrAbsent, _) => true,
+            (Response::Unknown(_), _) => true,
+            (Response::DeletedOrAbsent, _) => expected != Response::Denied,
             (Response::Found(candidates), Response::Found(found)) => candidates.contains(&found[0]),
-            (Response::Names(names), _) => names.iter().eq(files.keys()),
+            (Response::Names(names), Response::Listing(files)) => names.iter().eq(files.keys()),
+            // S3 and `readdir` list a missing snapshot as empty.
+            (Response::Names(names), Response::NotFound) => names.is_empty(),
             _ => *response == expected,
         };
-        (is_legal, next_files)
+        (is_legal, next_state)
     }
 }
 
-/// The sequential specification.
-fn apply_request(mut files: Files, request: Request) -> (Response, Files) {
+impl DirectoryState {
+    /// The sequential specification.
+    fn apply_request(&mut self, request: Request) -> Response {
+        match request {
+            Request::Snapshot { snapshot_index, action } => {
+                self.apply_snapshot_action(snapshot_index, action)
+            }
+            Request::SetProtection { is_protected } => {
+                let was_protected = std::mem::replace(&mut self.is_protected, is_protected);
+                if was_protected || is_protected {
+                    Response::Acknowledged
+                } else {
+                    Response::ConditionFailed
+                }
+            }
+            _ => {
+                let (response, files) = apply_file_request(self.files.clone(), request);
+                let is_kept = |(name_index, id)| files.get(name_index) == Some(id);
+                if self.is_protected && !self.files.iter().all(is_kept) {
+                    return Response::Denied;
+                }
+                self.files = files;
+                response
+            }
+        }
+    }
+
+    fn apply_snapshot_action(&mut self, snapshot_index: usize, action: SnapshotAction) -> Response {
+        match (action, self.snapshots.get(&snapshot_index).cloned()) {
+            (SnapshotAction::Create, Some(_)) => Response::ConditionFailed,
+            (SnapshotAction::Create, None) => {
+                self.snapshots.insert(snapshot_index, self.files.clone());
+                Response::Acknowledged
+            }
+            (_, None) => Response::NotFound,
+            (SnapshotAction::Delete, Some(_)) => {
+                self.snapshots.remove(&snapshot_index);
+                Response::Acknowledged
+            }
+            (SnapshotAction::List, Some(files)) => Response::Listing(files),
+            (SnapshotAction::Read { name_index }, Some(files)) => {
+                apply_file_request(files, Request::Stat { name_index }).0
+            }
+        }
+    }
+}
+
+fn apply_file_request(mut files: Files, request: Request) -> (Response, Files) {
     let response = match request {
         Request::Put { name_index, content_id, condition } => {
             let is_met = match condition {
@@ -65,7 +124,7 @@ fn apply_request(mut files: Files, request: Request) -> (Response, Files) {
         Request::Stat { name_index } | Request::Read { name_index, .. } => {
             files.get(&name_index).map_or(Response::NotFound, |&found| Response::Found(vec![found]))
         }
-        Request::CreateDirectory | Request::ReadHandle { .. } => Response::Acknowledged,
+        _ => Response::Acknowledged,
     };
     (response, files)
 }

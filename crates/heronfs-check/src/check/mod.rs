@@ -88,7 +88,10 @@ pub fn check_history(history: &History) -> Report {
 fn count_events(history: &History) -> Report {
     let mut report = Report { copy_histogram: history.copy_histogram.clone(), ..Report::default() };
     for Operation { interface, request, response, start, end, .. } in &history.operations {
-        let label = format!("{interface:?} {}", get_variant_name(request));
+        let mut label = format!("{interface:?} {}", get_variant_name(request));
+        if let Request::Snapshot { action, .. } = request {
+            label += &get_variant_name(action);
+        }
         let counts = report.response_counts.entry(label).or_default();
         *counts.entry(get_variant_name(response)).or_default() += 1;
         report.acknowledged_write_count += usize::from(matches!(

@@ -150,3 +150,63 @@ fn refused_first_write_is_never_visible_also_without_a_common_clock() {
     history.operations[0].response = Response::Unavailable(String::new());
     assert_violation(&history, "stale, refused or unwritten");
 }
+
+fn build_snapshot_request(action: SnapshotAction) -> Request {
+    Request::Snapshot { snapshot_index: 0, action }
+}
+
+#[test]
+fn snapshot_shows_one_state_from_the_time_of_its_creation() {
+    let build_steps = |[first_id, second_id]: [ContentId; 2]| {
+        let read = build_snapshot_request(SnapshotAction::Read { name_index: 0 });
+        build_history(&[
+            (2, 5, build_snapshot_request(SnapshotAction::Create), Response::Acknowledged),
+            (3, 4, build_put(2, Condition::Always), Response::Acknowledged),
+            (6, 7, build_put(3, Condition::Always), Response::Acknowledged),
+            (8, 9, Request::List, Response::Listing([(0, 3)].into())),
+            (30, 31, read, Response::Found(vec![first_id])),
+            (
+                32,
+                33,
+                build_snapshot_request(SnapshotAction::List),
+                Response::Listing([(0, second_id)].into()),
+            ),
+        ])
+    };
+    assert_correct(&build_steps([1, 1]));
+    assert_correct(&build_steps([2, 2]));
+    assert_violation(&build_steps([1, 2]), "not linearizable");
+    assert_violation(&build_steps([3, 3]), "not linearizable");
+}
+
+#[test]
+fn read_of_a_snapshot_fails_only_during_its_deletion() {
+    let build_steps = |deletion_start| {
+        let read = build_snapshot_request(SnapshotAction::Read { name_index: 0 });
+        let mut history = build_history(&[
+            (2, 3, build_snapshot_request(SnapshotAction::Create), Response::Acknowledged),
+            (4, 6, read, Response::Unavailable(String::new())),
+            (
+                deletion_start,
+                8,
+                build_snapshot_request(SnapshotAction::Delete),
+                Response::Acknowledged,
+            ),
+        ]);
+        history.operations[2].may_fail = false;
+        history
+    };
+    assert_correct(&build_steps(5));
+    assert_violation(&build_steps(7), "failed with at most 2 peers down");
+}
+
+#[test]
+fn file_changes_exactly_while_it_is_not_protected() {
+    let protect = (2, 3, Request::SetProtection { is_protected: true }, Response::Acknowledged);
+    assert_correct(&build_history(&[protect.clone(), (4, 5, DELETE, Response::Denied)]));
+    assert_violation(&build_history(&[(4, 5, DELETE, Response::Denied)]), "not linearizable");
+    for response in [Response::Acknowledged, Response::DeletedOrAbsent] {
+        let history = build_history(&[protect.clone(), (4, 5, DELETE, response)]);
+        assert_violation(&history, "not linearizable");
+    }
+}

@@ -5,11 +5,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Violation;
+use super::availability::is_deletion_of_snapshot;
 use crate::history::{ContentId, MAX_STALENESS, Operation, Request, Response};
 
 /// Returns the contents that `operation` proves to have been visible.
 fn list_observed_contents(operation: &Operation) -> Vec<ContentId> {
     match (&operation.request, &operation.response) {
+        (Request::Snapshot { .. }, _) => Vec::new(),
         (Request::Put { content_id, .. }, Response::Acknowledged) => vec![*content_id],
         (_, Response::Found(candidates)) if candidates.len() == 1 => candidates.clone(),
         (_, Response::Listing(files)) => files.values().copied().collect(),
@@ -24,7 +26,9 @@ fn find_removal(
     visible_at: Duration,
 ) -> Option<Duration> {
     let lacks_content = |operation: &&&Operation| match &operation.response {
-        Response::Listing(files) => files.values().all(|id| *id != content_id),
+        Response::Listing(files) if operation.request == Request::List => {
+            files.values().all(|id| *id != content_id)
+        }
         _ => false,
     };
     let listings = operations.iter().filter(lacks_content);
@@ -48,10 +52,12 @@ fn may_be_stale(operations: &[&Operation], read: &Operation) -> bool {
         };
         let is_own_write = matches!(read.request, Request::ReadHandle { content_id, .. }
             if get_written_content(other) == Some(content_id));
-        other.request.is_mutation()
-            && other.start <= read.end
-            && may_apply_after_open
-            && !is_own_write
+        let affects_read = match (read.request, other.request) {
+            (Request::Snapshot { .. }, _) => is_deletion_of_snapshot(other, read),
+            (_, Request::Snapshot { .. } | Request::SetProtection { .. }) => false,
+            (_, request) => request.is_mutation(),
+        };
+        affects_read && other.start <= read.end && may_apply_after_open && !is_own_write
     })
 }
 
@@ -71,8 +77,10 @@ pub(super) fn check_directory<'a>(operations: &[&'a Operation]) -> Vec<Violation
     }
     let mut violations = Vec::new();
     for operation in operations {
-        let is_refused =
-            matches!(operation.response, Response::Unavailable(_) | Response::ConditionFailed);
+        let is_refused = matches!(
+            operation.response,
+            Response::Unavailable(_) | Response::ConditionFailed | Response::Denied
+        );
         if is_refused
             && get_written_content(operation).is_some_and(|id| observers.contains_key(&id))
         {

@@ -35,6 +35,7 @@ mod request_routing;
 mod restart;
 mod rolling_upgrade;
 mod round_trip;
+mod snapshots;
 mod storage_directories;
 mod storage_peers;
 mod trees;

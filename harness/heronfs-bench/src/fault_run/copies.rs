@@ -10,6 +10,7 @@ use heronfs_check::history::History;
 use heronfs_local::{LocalCluster, LocalPeer, VOLUME};
 use heronfs_proto::{BlobId, ChunkId, MIN_COPIES};
 use heronfs_ring::NEAR_NEIGHBORS_PER_SIDE;
+use heronfs_workload::ListedFile;
 use serde_json::Value;
 
 use crate::fault_run::clients::parse_listing;
@@ -26,6 +27,24 @@ struct ListedCopies {
     table: CopyTable,
 }
 
+/// Returns the files of every snapshot, or `None` if a listing fails.
+fn list_snapshot_files(cluster: &LocalCluster) -> Result<Option<Vec<ListedFile>>> {
+    let arguments = ["snapshot", "list", "-r", "--json", &format!("/{VOLUME}")];
+    let output = cluster.build_client_command().args(arguments).output()?;
+    let mut files = output.status.success().then(Vec::new);
+    for snapshot in serde_json::Deserializer::from_slice(&output.stdout).into_iter::<Value>() {
+        let mut command = cluster.build_client_command();
+        let output = command.args(["ls", "--json"]).args(snapshot?["path"].as_str()).output()?;
+        match (output.status.code(), &mut files) {
+            (Some(0), Some(files)) => files.extend(parse_listing(&output.stdout)?),
+            // It was deleted meanwhile.
+            (Some(3), _) => {}
+            _ => return Ok(None),
+        }
+    }
+    Ok(files)
+}
+
 /// Returns `None` if the volume cannot be listed. With `should_verify`, corrupt copies do not count.
 fn scan_listed_copies(cluster: &LocalCluster, should_verify: bool) -> Result<Option<ListedCopies>> {
     let mut command = cluster.build_client_command();
@@ -33,8 +52,10 @@ fn scan_listed_copies(cluster: &LocalCluster, should_verify: bool) -> Result<Opt
     if !output.status.success() {
         return Ok(None);
     }
-    let mut chunk_ids = BTreeSet::new();
-    for file in parse_listing(&output.stdout)? {
+    let (mut chunk_ids, mut files) = (BTreeSet::new(), parse_listing(&output.stdout)?);
+    let Some(snapshot_files) = list_snapshot_files(cluster)? else { return Ok(None) };
+    files.extend(snapshot_files);
+    for file in files {
         let Some(blob_id) = file.blobs.first() else { continue };
         let blob_id: BlobId = blob_id.parse()?;
         let indexes = 0..file.size.div_ceil(CHUNK_BYTES) as u32;

@@ -54,6 +54,8 @@ pub struct RunOptions {
     pub has_partitions: bool,
     /// Whether the clients read through the cache of a peer, which the faults then favor.
     pub has_cache: bool,
+    /// Whether the clients use snapshots and protection, in a volume that retains no versions.
+    pub has_snapshots: bool,
     /// If it is set, all but the index peers are enrolled, with certificates of this lifetime.
     pub certificate_lifetime: Option<Duration>,
     /// With `certificate_lifetime`: the index peers are the 5 seeds, and further ones up to this number.
@@ -79,6 +81,7 @@ impl RunOptions {
             s3_client_count: 0,
             has_partitions: false,
             has_cache: false,
+            has_snapshots: false,
             certificate_lifetime: None,
             index_peer_count: 0,
             duration: Duration::from_secs(60),
@@ -127,6 +130,7 @@ fn record_scenario(
         catalog: &catalog,
         random: options.create_random(&format!("client {client_index}")),
         run_start,
+        has_snapshots: options.has_snapshots,
         operations: Vec::new(),
     };
     let mut generators: Vec<_> = clients.into_iter().enumerate().map(build_generator).collect();
@@ -195,8 +199,9 @@ fn start_cluster(options: &RunOptions) -> Result<LocalCluster> {
     cluster_options.certificate_lifetime = options.certificate_lifetime;
     cluster_options.index_peer_count = options.index_peer_count;
     let cluster = LocalCluster::start(cluster_options)?;
+    let retention = if options.has_snapshots { "0s" } else { RETENTION };
     let output =
-        cluster.build_client_command().args(["volume", "retention", VOLUME, RETENTION]).output()?;
+        cluster.build_client_command().args(["volume", "retention", VOLUME, retention]).output()?;
     ensure!(output.status.success(), "retention: {}", String::from_utf8_lossy(&output.stderr));
     Ok(cluster)
 }

@@ -51,14 +51,17 @@ impl Catalog {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Directory {
     pub index: u64,
+    /// The snapshot of the directory that the paths of this handle lead into.
+    pub snapshot_index: Option<usize>,
     pub is_created: Arc<AtomicBool>,
     content_ids: Arc<Mutex<Vec<ContentId>>>,
 }
 
 impl Directory {
-    /// Returns the directory's name in the volume.
+    /// Returns the path relative to the volume.
     pub fn get_name(&self) -> String {
-        format!("d{}", self.index)
+        let suffix = self.snapshot_index.map(|index| format!("/.snap/{index}"));
+        format!("d{}{}", self.index, suffix.unwrap_or_default())
     }
 
     /// Returns the path of a file, relative to the volume.
@@ -81,7 +84,7 @@ impl Directory {
     }
 
     pub fn get_content(&self, content_id: ContentId) -> Content {
-        Content::new(content_id, &self.get_name(), content_id)
+        Content::new(content_id, &format!("d{}", self.index), content_id)
     }
 
     /// Identifies `bytes`, the complete result of a read of up to `length` bytes from `offset`.

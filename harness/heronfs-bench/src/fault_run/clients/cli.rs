@@ -4,7 +4,7 @@ use std::process::Output;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use heronfs_check::history::{Condition, Interface, Request, Response};
+use heronfs_check::history::{Condition, Interface, Request, Response, SnapshotAction};
 use heronfs_local::VOLUME;
 use heronfs_workload::{CommandRunner, ListedFile};
 use serde::Deserialize;
@@ -55,6 +55,17 @@ impl CliClient {
             Request::Read { name_index, offset, length } => {
                 format!("cat {} --offset={offset} --length={length}", get_path(name_index))
             }
+            Request::Snapshot { snapshot_index, action: SnapshotAction::Create } => {
+                format!("snapshot create {directory_path} {snapshot_index}")
+            }
+            Request::Snapshot { snapshot_index, action: SnapshotAction::Delete } => {
+                format!("snapshot delete {directory_path} {snapshot_index}")
+            }
+            Request::Snapshot { .. } => bail!("a snapshot is read like a directory"),
+            Request::SetProtection { is_protected: true } => {
+                format!("protect {directory_path} --after=0s")
+            }
+            Request::SetProtection { is_protected: false } => format!("unprotect {directory_path}"),
             Request::ReadHandle { .. } => bail!("the command line has no descriptors"),
         })
     }
@@ -115,6 +126,8 @@ fn classify_failure(request: Request, output: &Output) -> Option<Response> {
         Some(3) => Response::NotFound,
         Some(4) if message.contains("unavailable") => Response::Unavailable(message),
         Some(5) if is_write => Response::Unknown(message),
+        Some(6) if message.contains("is protected") => Response::Denied,
+        Some(2) if message.contains("is no protected directory") => Response::ConditionFailed,
         Some(7) => Response::ConditionFailed,
         _ => Response::Invalid(format!("{}: {message}", output.status)),
     })

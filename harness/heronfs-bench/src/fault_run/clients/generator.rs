@@ -5,7 +5,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use heronfs_check::history::{Condition, Interface, Operation, Request, Response};
+use heronfs_check::history::{Condition, Interface, Operation, Request, Response, SnapshotAction};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
@@ -16,6 +16,8 @@ use super::{Catalog, Client, Directory};
 const MAX_THINK_TIME: Duration = Duration::from_millis(100);
 /// Short timeouts, from 4 ms to 2 s, expire in every phase of a write and so exercise its abort.
 const SHORT_TIMEOUT_EXPONENTS: std::ops::Range<f64> = 2.0..11.0;
+/// Each directory has this many names for snapshots.
+const SNAPSHOT_COUNT: usize = 2;
 
 pub(crate) struct Generator<'a> {
     pub client_index: usize,
@@ -23,6 +25,7 @@ pub(crate) struct Generator<'a> {
     pub catalog: &'a Catalog,
     pub random: ChaCha8Rng,
     pub run_start: Instant,
+    pub has_snapshots: bool,
     pub operations: Vec<Operation>,
 }
 
@@ -43,6 +46,9 @@ impl Generator<'_> {
         let length = self.random.random_range(1..MAX_SMALL_BYTES / 2);
         let handle = self.client.list_handles().choose(&mut self.random).cloned();
         let request = match (self.random.random_range(0..100), handle) {
+            _ if self.has_snapshots && self.random.random_ratio(1, 3) => {
+                self.build_snapshot_request(name_index)
+            }
             (0..15, _) => self.build_put(&directory, name_index, Condition::Always),
             (15..27, _) if interface != Interface::Mount => {
                 let condition = match self.send(&directory, Request::Stat { name_index }, None)? {
@@ -72,16 +78,35 @@ impl Generator<'_> {
         self.send(&directory, request, timeout).map(drop)
     }
 
-    /// Lists `directory` and reads each of its files.
+    /// Lists `directory` and reads each of its files, also in its snapshots.
     pub fn read_directory(&mut self, directory: &Directory) -> Result<()> {
         if !directory.is_created.load(Ordering::Acquire) {
             return Ok(());
+        }
+        for snapshot_index in 0..if self.has_snapshots { SNAPSHOT_COUNT } else { 0 } {
+            let reads = (0..NAME_COUNT).map(|name_index| SnapshotAction::Read { name_index });
+            for action in reads.chain([SnapshotAction::List]) {
+                self.send(directory, Request::Snapshot { snapshot_index, action }, None)?;
+            }
         }
         self.send(directory, Request::List, None)?;
         (0..NAME_COUNT).try_for_each(|name_index| {
             let request = Request::Read { name_index, offset: 0, length: u64::MAX };
             self.send(directory, request, None).map(drop)
         })
+    }
+
+    /// Only the command line changes snapshots and protection.
+    fn build_snapshot_request(&mut self, name_index: usize) -> Request {
+        let first_choice = if self.client.interface() == Interface::Cli { 0 } else { 10 };
+        let action = match self.random.random_range(first_choice..20) {
+            choice @ 0..4 => return Request::SetProtection { is_protected: choice == 0 },
+            4..8 => SnapshotAction::Create,
+            8..10 => SnapshotAction::Delete,
+            10..14 => SnapshotAction::List,
+            _ => SnapshotAction::Read { name_index },
+        };
+        Request::Snapshot { snapshot_index: self.random.random_range(..SNAPSHOT_COUNT), action }
     }
 
     fn build_put(
@@ -101,14 +126,28 @@ impl Generator<'_> {
         timeout: Option<Duration>,
     ) -> Result<Response> {
         let start = self.run_start.elapsed();
-        let response = self.client.execute(directory, request, timeout)?;
+        let (snapshot_index, sent_request) = match request {
+            Request::Snapshot { snapshot_index, action: SnapshotAction::List } => {
+                (Some(snapshot_index), Request::List)
+            }
+            Request::Snapshot { snapshot_index, action: SnapshotAction::Read { name_index } } => {
+                (Some(snapshot_index), Request::Read { name_index, offset: 0, length: u64::MAX })
+            }
+            _ => (None, request),
+        };
+        let mut target = directory.clone();
+        target.snapshot_index = snapshot_index;
+        let response = self.client.execute(&target, sent_request, timeout)?;
+        // Without retention, a version that is replaced during its read is gone.
+        let may_lose_version = self.has_snapshots
+            && matches!(request, Request::Read { .. } | Request::ReadHandle { .. });
         self.operations.push(Operation {
             client_index: self.client_index,
             interface: self.client.interface(),
             directory_index: directory.index,
             start,
             end: self.run_start.elapsed(),
-            may_fail: timeout.is_some(),
+            may_fail: timeout.is_some() || may_lose_version,
             max_staleness: Duration::ZERO,
             request,
             response: response.clone(),

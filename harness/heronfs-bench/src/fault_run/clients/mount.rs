@@ -83,6 +83,7 @@ impl MountClient {
                     length,
                 ));
             }
+            Request::Snapshot { .. } | Request::SetProtection { .. } => Err(Errno::NOTSUP)?,
             Request::ReadHandle { content_id, offset, length } => {
                 let mut handles = self.handles.iter();
                 let (_, _, file) = handles
@@ -139,6 +140,7 @@ fn read_range(directory: &Directory, mut file: &File, offset: u64, length: u64) 
 fn classify_error(error: &io::Error, is_mutation: bool) -> Response {
     match Errno::from_io_error(error) {
         Some(Errno::NOENT) => Response::NotFound,
+        Some(Errno::PERM) if is_mutation => Response::Denied,
         Some(Errno::STALE) if !is_mutation => Response::Stale,
         Some(Errno::IO) if is_mutation => Response::Unknown(error.to_string()),
         Some(Errno::IO) => Response::Unavailable(error.to_string()),

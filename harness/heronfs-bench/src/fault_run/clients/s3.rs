@@ -46,6 +46,7 @@ impl S3Client {
         command.args(["--aws-sigv4", "aws:amz:local:s3", "--user", &format!("{KEY}:{KEY}")]);
         command.args(["-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD", "-w", TRAILER_FORMAT]);
         let (url, name) = (&self.bucket_url, directory.get_name());
+        let prefix = name.replace('/', "%2F");
         let get_url = |name_index| format!("{url}/{}", directory.get_key(name_index));
         match request {
             Request::CreateDirectory => {
@@ -61,7 +62,7 @@ impl S3Client {
             .args(["-X", "PUT", "--data-binary", "@-", &get_url(name_index)])
             .args(["-H", "Content-Type: application/octet-stream"]),
             Request::Delete { name_index } => command.args(["-X", "DELETE", &get_url(name_index)]),
-            Request::List => command.arg(format!("{url}?list-type=2&prefix={name}%2F")),
+            Request::List => command.arg(format!("{url}?list-type=2&prefix={prefix}%2F")),
             Request::Stat { name_index } => command.args(["--head", &get_url(name_index)]),
             Request::Read { name_index, offset: 0, length: u64::MAX } => {
                 command.arg(get_url(name_index))
@@ -70,7 +71,7 @@ impl S3Client {
                 let range = format!("{offset}-{}", offset + length - 1);
                 command.args(["--range", &range, &get_url(name_index)])
             }
-            Request::Rename { .. } | Request::ReadHandle { .. } => bail!("S3 has no {request:?}"),
+            _ => bail!("S3 has no {request:?}"),
         };
         Ok(command)
     }
@@ -112,11 +113,22 @@ impl Client for S3Client {
                 self.last_etag = etag.to_owned();
                 Response::Found(vec![content_length.parse()?])
             }
-            (Request::List, 200) => parse_listing(&get_text()).context("malformed listing")?,
+            (Request::List, 200) => {
+                match parse_listing(&get_text()).context("malformed listing")? {
+                    // The snapshot may also be missing.
+                    Response::Listing(files)
+                        if files.is_empty() && directory.snapshot_index.is_some() =>
+                    {
+                        Response::Names(Default::default())
+                    }
+                    listing => listing,
+                }
+            }
             (Request::Delete { .. }, 204) => Response::DeletedOrAbsent,
             (_, 200) => Response::Acknowledged,
             (_, 404) if is_conditional => Response::ConditionFailed,
             (_, 404) => Response::NotFound,
+            (_, 403) if get_text().contains("is protected") => Response::Denied,
             (_, 412) => Response::ConditionFailed,
             (_, 503) => Response::Unavailable(get_text()),
             // Status 0 is a connection that closed before the response.
