@@ -38,6 +38,9 @@ impl PeerMessage {
     pub fn is_permitted_by(&self, terms: &MachineTerms) -> bool {
         let sender = match self {
             Self::Consensus(_) | Self::VoterRegistration(_) => return false,
+            Self::Replica(ReplicaMessage { body: ReplicaBody::Witness(reply), .. }) => {
+                return reply.digest.is_some();
+            }
             Self::Ring(RingMessage { sender, .. })
             | Self::Directory(DirectoryMessage { sender, .. })
             | Self::Replica(ReplicaMessage { body: ReplicaBody::Register(sender), .. }) => sender,
@@ -142,7 +145,7 @@ pub enum Request {
     /// Reports that the root group has committed a level. For administrators. The reply is
     /// [`Response::FeatureLevels`].
     RaiseFeatureLevel(FeatureLevel),
-    /// Has the receiver send [`Self::ConfirmCopies`] to a holder that the caller cannot reach, and
+    /// Has an index peer send [`Self::ConfirmCopies`] to a holder that the caller cannot reach, and
     /// return its reply.
     RelayConfirmation(PeerId, Vec<SegmentId>),
     /// The transport sends an [`Self::Index`] in this form if it needs a feature level above 2, so
@@ -170,6 +173,8 @@ impl Request {
                 | Self::DelegatedQuery { .. }
                 | Self::Group(_)
                 | Self::ListIndexPeers
+                | Self::RelayConfirmation(..)
+                | Self::RelayComparison(..)
         ) || matches!(self, Self::AddRevocations(list) if list.signed_lists.is_empty())
     }
 

@@ -76,7 +76,7 @@ impl ReplicaControl {
             ReadPurpose::Drop(nonce) => self.set_marked_hashes(now, nonce, result.hashes),
             ReadPurpose::Comparison(expected, live) => {
                 self.reads.comparison_count -= 1;
-                self.finish_comparison(read.segment_id, &result.hashes, &expected, live);
+                self.finish_comparison(now, read.segment_id, &result.hashes, &expected, live);
             }
         }
     }

@@ -5,7 +5,7 @@
 
 use heronfs_proto::index::BlobStatus;
 use heronfs_proto::replica::ReplicaBody;
-use heronfs_proto::{ChunkBitmap, Hash, SegmentHashes, SegmentId};
+use heronfs_proto::{BootTime, ChunkBitmap, Hash, SegmentHashes, SegmentId};
 
 use crate::chunk_reads::ReadPurpose;
 use crate::stored_metadata::Marker;
@@ -29,7 +29,7 @@ impl ReplicaControl {
         }
     }
 
-    /// Compares a segment that has gained a pulled chunk, also if the peer restarts first.
+    /// Compares a segment that has gained a chunk from another peer, also if the peer restarts first.
     pub(crate) fn request_persistent_comparison(&mut self, segment_id: SegmentId) {
         self.checks.request_hashes(segment_id);
         if self.uncompared_ids.insert(segment_id) {
@@ -56,6 +56,10 @@ impl ReplicaControl {
                 }
                 // Only a status request is answered from a state that is on enough peers.
                 Some((BlobStatus::Dead, _)) => self.checks.request_status(segment_id),
+                // A peer can send chunks of a blob before the index issues its ID.
+                Some((BlobStatus::Unknown, _)) if self.uncompared_ids.contains(&segment_id) => {
+                    self.checks.retry_hashes(segment_id)
+                }
                 Some((BlobStatus::Unknown, _)) => {}
             }
         }
@@ -76,6 +80,7 @@ impl ReplicaControl {
     /// Deletes the chunks whose `actual` hash differs from the `expected` one, which covers `live`.
     pub(crate) fn finish_comparison(
         &mut self,
+        now: BootTime,
         segment_id: SegmentId,
         actual: &SegmentHashes,
         expected: &SegmentHashes,
@@ -84,6 +89,7 @@ impl ReplicaControl {
         let mismatches = actual.select_mismatches(expected);
         if let Some(index) = self.table.find(segment_id).filter(|_| mismatches != 0) {
             self.delete_chunks(index, mismatches, DeleteReason::Mismatched);
+            self.suspect_content.record_mismatches(now, segment_id, mismatches);
             // One of them is probably the source, and would be the source of the next pull too.
             let records = self.subscriber.list_records(&self.table[index]);
             for (_, link) in records.filter(|(record, _)| record.held & mismatches != 0) {
@@ -99,10 +105,11 @@ impl ReplicaControl {
     fn end_comparison(&mut self, segment_id: SegmentId) {
         if !self.checks.awaits_hashes(segment_id) && self.uncompared_ids.remove(&segment_id) {
             self.outbox.push(Marker::Uncompared(segment_id).build_output(false));
+            self.suspect_content.remove_pulls(segment_id);
         }
     }
 
-    fn get_stored_chunks(&self, segment_id: SegmentId) -> ChunkBitmap {
+    pub(crate) fn get_stored_chunks(&self, segment_id: SegmentId) -> ChunkBitmap {
         self.table.find(segment_id).map_or(0, |index| self.table[index].get_stored_chunks())
     }
 }

@@ -30,6 +30,7 @@ use crate::reclaim::Reclaim;
 use crate::segment::FillState;
 use crate::stored_metadata::{Marker, decode_fill_state};
 use crate::summary::Totals;
+use crate::suspect_content::SuspectContent;
 use crate::table::SegmentTable;
 use crate::tier_moves::TierMoves;
 use crate::{DeleteReason, ReplicaConfig, ReplicaInput, ReplicaOutput};
@@ -74,6 +75,7 @@ pub struct ReplicaControl {
     pub(crate) reads: ChunkReads,
     /// The segments that have a [`Marker::Uncompared`].
     pub(crate) uncompared_ids: BTreeSet<SegmentId>,
+    pub(crate) suspect_content: SuspectContent,
     pub(crate) totals: Totals,
     pub(crate) lag: HostLag,
     /// The time of the next turn to start the pulls or drops of segments.
@@ -135,6 +137,7 @@ impl ReplicaControl {
             epochs: KnownEpochs::default(),
             reads: ChunkReads::default(),
             uncompared_ids: BTreeSet::new(),
+            suspect_content: SuspectContent::default(),
             totals: Totals::default(),
             lag: HostLag::default(),
             start_deadline: Deadline::default(),
@@ -193,7 +196,7 @@ impl ReplicaControl {
                 self.handle_message(now, view, sender_id, message)
             }
             ReplicaInput::UploadFinished { chunk_id, is_stored } => {
-                self.finish_upload(chunk_id, is_stored)
+                self.finish_upload(now, chunk_id, is_stored)
             }
             ReplicaInput::PullFinished { chunk_id, is_stored } => {
                 self.finish_pull(now, chunk_id, is_stored)
@@ -220,6 +223,9 @@ impl ReplicaControl {
                 self.finish_index_check(now, check, answer)
             }
             ReplicaInput::CompareSegment(segment_id) => self.request_comparison(segment_id),
+            ReplicaInput::ContentConfirmed(segment_id, chunks) => {
+                self.suspect_content.confirm_uploads(segment_id, chunks)
+            }
             ReplicaInput::CheckEpoch(group) => {
                 self.checks.request_urgent_status(build_probe_id(VolumeId::from_group(group)))
             }
@@ -258,6 +264,9 @@ impl ReplicaControl {
         if self.absences.deadline.take_if_due(now) {
             self.absences.review_absences(now, self.get_unix_seconds(now), view, &mut self.outbox);
         }
+        if self.suspect_content.deadline.take_if_due(now) {
+            self.compare_unconfirmed_uploads(now);
+        }
         if self.tier_moves.deadline.take_if_due(now) {
             self.continue_tier_moves(now, view);
         }
@@ -292,6 +301,7 @@ impl ReplicaControl {
             self.guest.poll_timeout(),
             self.absences.deadline.0,
             self.tier_moves.deadline.0,
+            self.suspect_content.deadline.0,
         ];
         let deadline = deadlines.into_iter().flatten().min();
         // A deadline that has passed before it is set is no sign of lag.
@@ -315,14 +325,17 @@ impl ReplicaControl {
         is_accepted
     }
 
-    fn finish_upload(&mut self, chunk_id: ChunkId, is_stored: bool) {
+    fn finish_upload(&mut self, now: BootTime, chunk_id: ChunkId, is_stored: bool) {
         let index = self.table.find_or_insert(chunk_id.segment_id());
         let uploads = &mut self.table[index].activity_mut().uploads;
         if let Some(position) = uploads.iter().position(|&bit| bit == chunk_id.bit()) {
             uploads.swap_remove(position);
             self.finish_transfer(index, chunk_id.bit(), is_stored, true);
-            // The store refuses other content under the ID of a chunk that it has.
-            if !is_stored && self.table[index].held & chunk_id.bit() != 0 {
+            if is_stored {
+                self.record_upload(now, index, chunk_id);
+            } else if self.table[index].held & chunk_id.bit() != 0 {
+                // The store refuses other content under the ID of a chunk that it has.
+
                 self.request_comparison(chunk_id.segment_id());
             }
         }
@@ -506,11 +519,12 @@ impl ReplicaControl {
         if link.is_some_and(|link| link.peer.incarnation != message.incarnation) {
             return;
         }
-        if link.is_some_and(|link| !link.epochs.is_empty() || !message.epochs.is_empty())
+        if let Some(link) = link
+            && !(link.epochs.is_empty() && message.epochs.is_empty())
             && message.body.carries_epochs()
         {
             message.epochs.truncate(MAX_ANNOUNCED_EPOCHS);
-            self.handle_announcement(now, &message.epochs);
+            self.handle_announcement(now, &link.peer.clone(), &message.epochs);
             self.subscriber.set_epochs(sender_id, message.epochs);
         }
         match message.body {
@@ -531,6 +545,8 @@ impl ReplicaControl {
             ReplicaBody::RenewClaims => self.subscriber.renew_claims(now, sender_id),
             ReplicaBody::Register(_) => {}
             ReplicaBody::ReportMismatch(segment_id) => self.handle_mismatch_report(segment_id),
+            ReplicaBody::Filled(segment_id) | ReplicaBody::ProposeDrop(segment_id, _)
+                if !self.accepts_instruction(sender_id, segment_id) => {}
             ReplicaBody::Filled(segment_id) => self.set_filling(segment_id, false),
             ReplicaBody::Moved(segment_id) => self.set_filling(segment_id, true),
             ReplicaBody::ProposeDrop(segment_id, plan) => {
@@ -541,6 +557,12 @@ impl ReplicaControl {
             }
             ReplicaBody::Witness(reply) => self.handle_witness_reply(now, sender_id, reply),
         }
+    }
+
+    /// Only a guest cannot decide for itself, and only a peer that gets its gossip can instruct it.
+    fn accepts_instruction(&self, sender_id: PeerId, segment_id: SegmentId) -> bool {
+        self.gossips_to(sender_id)
+            && (self.tier_moves.is_offered(segment_id) || !self.is_member(segment_id.ring_key()))
     }
 
     fn set_filling(&mut self, segment_id: SegmentId, is_filling: bool) {

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use heronfs_proto::replica::{DropPlan, ReplicaBody, WitnessReply, WitnessRequest};
 use heronfs_proto::{
-    BootTime, CHUNKS_PER_SEGMENT, ChunkBitmap, Contact, MIN_COPIES, PeerId, SegmentHashes,
-    SegmentId,
+    BootTime, CHUNKS_PER_SEGMENT, ChunkBitmap, Contact, MAX_COPIES, MIN_COPIES, PeerId,
+    SegmentHashes, SegmentId,
 };
 use heronfs_ring::View;
 use rand::RngExt;
@@ -16,6 +16,7 @@ use crate::backoff::Backoff;
 use crate::chunk_reads::ReadPurpose;
 use crate::counts::CopyCounts;
 use crate::mark::Mark;
+use crate::plan::drop::count_move_witnesses;
 use crate::table::SegmentIndex;
 use crate::{DeleteReason, ReplicaControl};
 
@@ -29,6 +30,8 @@ pub(crate) const MAX_MARKED_CHUNK_COUNT: u32 = 64;
 const MAX_VERIFYING_CHUNK_COUNT: u32 = 256;
 /// A witness that has this many reads outstanding confirms nothing.
 const MAX_READ_COUNT: usize = 512;
+/// The further witnesses of a proposal are not asked.
+const MAX_PROPOSED_WITNESS_COUNT: usize = 64;
 
 #[derive(Debug, Default)]
 pub(crate) struct Drops {
@@ -79,6 +82,21 @@ pub(crate) fn take_chunks(chunks: ChunkBitmap, count: u32) -> ChunkBitmap {
 }
 
 impl ReplicaControl {
+    /// Starts a drop of the held segment `segment_id`, whatever the counts are. For tests.
+    #[doc(hidden)]
+    pub fn attempt_drop(
+        &mut self,
+        now: BootTime,
+        view: &View,
+        segment_id: SegmentId,
+        plan: DropPlan,
+    ) {
+        if let Some(index) = self.table.find(segment_id) {
+            self.start_drop(now, view, index, plan);
+        }
+        self.handle_timeout(now, view);
+    }
+
     pub(crate) fn start_drops(&mut self, now: BootTime, view: &View) {
         while !self.drops.queue.is_empty()
             && self.drops.count_marked_chunks() < MAX_MARKED_CHUNK_COUNT
@@ -236,17 +254,25 @@ impl ReplicaControl {
         }
     }
 
+    /// A proposal cannot lower the number of witnesses below that of the local peer's own rules.
     pub(crate) fn handle_drop_proposal(
         &mut self,
         now: BootTime,
         view: &View,
         segment_id: SegmentId,
-        plan: DropPlan,
+        mut plan: DropPlan,
     ) {
+        plan.required_count =
+            plan.required_count.max(match (plan.is_move, view.local().retiring) {
+                (false, _) => MAX_COPIES,
+                (true, false) => count_move_witnesses(self.config.parameters.target_copies),
+                (true, true) => MIN_COPIES,
+            });
+        plan.witnesses.truncate(MAX_PROPOSED_WITNESS_COUNT);
         if let Some(index) = self.table.find(segment_id) {
             // The witnesses must hear of the drop, even if no lookup has returned them yet.
             for &(contact, _) in &plan.witnesses {
-                if contact.peer_id != view.local().peer_id() {
+                if contact.peer_id != view.local().peer_id() && self.publisher.has_spare_streams() {
                     self.publisher.add_host(now, view.local(), contact, &mut self.outbox);
                 }
             }

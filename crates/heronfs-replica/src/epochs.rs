@@ -2,14 +2,16 @@
 //!
 //! The discarded side of a forced recovery can answer until its leader meets the other side. So each
 //! peer stores the epochs in the index's answers, and announces them to its neighbors. An announcement
-//! is a hint: the receiver asks the index, and accepts no answer without that epoch meanwhile.
+//! is a hint: the receiver asks the index, and accepts no answer without that epoch meanwhile. No
+//! answer can refute it, so that of a single storage peer only makes the receiver ask.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use heronfs_proto::replica::MAX_ANNOUNCED_EPOCHS;
-use heronfs_proto::{BlobId, BootTime, Epochs, SegmentId, VolumeId};
+use heronfs_proto::ring::PeerInfo;
+use heronfs_proto::{BlobId, BootTime, Epochs, PeerId, SegmentId, VolumeId};
 
 use crate::ReplicaControl;
 use crate::backoff::Backoff;
@@ -19,18 +21,29 @@ use crate::stored_metadata::Marker;
 const ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(250);
 /// An announcement counts for this long. It is repeated with each digest, every 60 s.
 const ANNOUNCEMENT_LIFETIME: Duration = Duration::from_secs(150);
-/// Further unconfirmed epochs are ignored.
+/// Further unconfirmed epochs are ignored. One peer can add at most a quarter of them.
 const MAX_UNCONFIRMED_COUNT: usize = 4 * MAX_ANNOUNCED_EPOCHS;
 
 type VolumeEpoch = (VolumeId, u64);
+
+/// An epoch that no index has reported.
+#[derive(Debug)]
+struct Announcement {
+    /// The last peer that has announced it, and the time at which that expires.
+    sender_id: PeerId,
+    expiry: BootTime,
+    /// Until this time, answers without the epoch are ignored.
+    suspension_end: BootTime,
+    /// Delays the next request.
+    backoff: Backoff,
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct KnownEpochs {
     /// The latest epoch of each volume whose recovery was forced.
     current: BTreeSet<VolumeEpoch>,
     superseded: BTreeSet<VolumeEpoch>,
-    /// The announced epochs that no index has reported, each with its expiry and its next request.
-    unconfirmed: BTreeMap<VolumeEpoch, (BootTime, Backoff)>,
+    unconfirmed: BTreeMap<VolumeEpoch, Announcement>,
     /// The volumes that the root group has reported as deleted, and whose index has not answered
     /// since. Announcements of their epochs are ignored.
     deleted_volume_ids: BTreeSet<VolumeId>,
@@ -82,7 +95,7 @@ impl ReplicaControl {
         let epoch = epochs.filter(|it| it.volume_id == volume_id).map_or(0, |it| it.current);
         let mut unconfirmed = self.epochs.unconfirmed.range(get_range(volume_id));
         !self.epochs.superseded.contains(&(volume_id, epoch))
-            && unconfirmed.all(|(_, (expiry, _))| *expiry <= now)
+            && unconfirmed.all(|(_, announcement)| announcement.suspension_end <= now)
     }
 
     fn store_epochs(&mut self, now: BootTime, epochs: &Epochs) {
@@ -109,8 +122,16 @@ impl ReplicaControl {
         self.outbox.push(marker.build_output(is_present));
     }
 
-    /// Asks the index about each of a neighbor's `epochs` that is new.
-    pub(crate) fn handle_announcement(&mut self, now: BootTime, epochs: &[VolumeEpoch]) {
+    /// Asks the index about each of the `epochs` of `sender` that is new.
+    pub(crate) fn handle_announcement(
+        &mut self,
+        now: BootTime,
+        sender: &PeerInfo,
+        epochs: &[VolumeEpoch],
+    ) {
+        let (sender_id, unconfirmed) = (sender.peer_id(), &mut self.epochs.unconfirmed);
+        unconfirmed.retain(|_, announcement| now < announcement.expiry);
+        let mut sent_count = unconfirmed.values().filter(|it| it.sender_id == sender_id).count();
         for &key @ (volume_id, _) in epochs {
             let known = &mut self.epochs;
             if known.current.contains(&key)
@@ -119,14 +140,28 @@ impl ReplicaControl {
             {
                 continue;
             }
-            known.unconfirmed.retain(|_, (expiry, _)| now < *expiry);
-            if known.unconfirmed.len() >= MAX_UNCONFIRMED_COUNT
-                && !known.unconfirmed.contains_key(&key)
-            {
-                continue;
+            if !known.unconfirmed.contains_key(&key) {
+                if known.unconfirmed.len() >= MAX_UNCONFIRMED_COUNT
+                    || sent_count >= MAX_ANNOUNCED_EPOCHS
+                {
+                    continue;
+                }
+                sent_count += 1;
             }
-            let (expiry, backoff) = known.unconfirmed.entry(key).or_default();
-            *expiry = now + ANNOUNCEMENT_LIFETIME;
+            let (expiry, backoff) = (now + ANNOUNCEMENT_LIFETIME, Backoff::default());
+            let announcement = known.unconfirmed.entry(key).or_insert(Announcement {
+                sender_id,
+                expiry,
+                suspension_end: now,
+                backoff,
+            });
+            if std::mem::replace(&mut announcement.sender_id, sender_id) != sender_id
+                || !sender.storage_only
+            {
+                announcement.suspension_end = expiry;
+            }
+            announcement.expiry = expiry;
+            let backoff = &mut announcement.backoff;
             if backoff.failure_count == 0 {
                 self.checks.request_urgent_status(build_probe_id(volume_id));
             } else if backoff.retry_time <= now {

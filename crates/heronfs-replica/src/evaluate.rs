@@ -90,7 +90,7 @@ impl ReplicaControl {
             now,
             unix_seconds: self.get_unix_seconds(now),
             move_time: self.move_delay.get_move_time(segment.key),
-            repair_backlog: self.pulls.repair_backlog,
+            repair_backlog: self.pulls.queues.count_repair_backlog(),
             gossip_delay: self.lag.get_delay(now),
             burst_size: self.lag.get_burst_size(),
             config: &self.config,

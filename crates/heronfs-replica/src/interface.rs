@@ -45,6 +45,8 @@ pub enum ReplicaInput {
     IndexChecked(IndexCheck, IndexAnswer),
     /// The local chunks of this segment should be compared with the index.
     CompareSegment(SegmentId),
+    /// A client has sent the digest of these local chunks, so their upload needs no comparison.
+    ContentConfirmed(SegmentId, ChunkBitmap),
     /// A forced recovery may have started an epoch of the index group with this key.
     CheckEpoch(RingKey),
     /// The root group has reported that the volume is deleted, in an answer that

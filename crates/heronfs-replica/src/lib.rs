@@ -28,11 +28,13 @@ mod move_delay;
 mod outbox;
 mod plan;
 mod pull;
+mod pull_queue;
 mod query;
 mod reclaim;
 mod segment;
 mod stored_metadata;
 mod summary;
+mod suspect_content;
 mod table;
 mod tier_moves;
 

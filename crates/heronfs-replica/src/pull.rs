@@ -1,4 +1,4 @@
-//! The queue of claimed chunks, and the pulls in progress.
+//! The pulls of claimed chunks: their start, their sources and their end.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -9,7 +9,9 @@ use heronfs_ring::View;
 use rand::RngExt;
 
 use crate::backoff::{Backoff, Deadline};
-use crate::plan::pull::{Priority, PullPlan};
+use crate::counts::CopyCounts;
+use crate::plan::pull::PullPlan;
+use crate::pull_queue::{ChunkGroup, PullQueues, QueueEntry};
 use crate::table::SegmentIndex;
 use crate::{MAX_ACTIVE_PULL_COUNT, ReplicaControl, ReplicaOutput};
 
@@ -28,6 +30,8 @@ const CLAIM_DELAY: Duration = Duration::from_millis(100);
 const INDEX_TIMEOUT: Duration = Duration::from_secs(1);
 /// A source whose oldest pull is older than this is congested, and repair spreads to the others.
 const CONGESTION_AGE: Duration = Duration::from_secs(1);
+/// A pull with several sources starts again at this age, because its last source can stall it.
+const MAX_PULL_AGE: Duration = Duration::from_secs(120);
 /// Delayed pulls renew their claims at this interval, a quarter of the time for which those are valid.
 const CLAIM_RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
 /// The sources of repairs are probed at this interval.
@@ -42,12 +46,13 @@ pub(crate) struct PullState {
     /// Those that were cancelled.
     cancelled: ChunkBitmap,
 
-    pub backoff: Backoff,
+    backoff: Backoff,
+    /// The chunks that are not claimed until the backoff ends.
+    released: ChunkBitmap,
     /// The time of the claim, and the time at which the wait for the index ends.
     times: Option<(BootTime, BootTime)>,
-    queue_entry: Option<QueueEntry>,
-    /// This segment's share of [`Pulls::repair_backlog`].
-    pub repair_backlog: u32,
+    /// The claimed chunks, as [`Pulls::queues`] has them.
+    groups: Vec<ChunkGroup>,
 }
 
 impl PullState {
@@ -61,20 +66,23 @@ impl PullState {
         self.plan.claimed != 0
     }
 
-    /// Returns the rarest chunks that have no pull yet.
-    fn select_waiting(&self) -> Option<(Priority, ChunkBitmap)> {
-        self.plan.select_most_urgent(!self.active)
+    pub fn get_released_chunks(&self, now: BootTime) -> ChunkBitmap {
+        if now < self.backoff.retry_time { self.released } else { 0 }
+    }
+
+    /// Counts the claimed chunks that are below the repair threshold.
+    pub fn count_repairs(&self) -> u32 {
+        self.groups.iter().map(|group| group.repair_count).sum()
+    }
+
+    fn get_group_chunks(&self, sole_source_id: Option<PeerId>) -> ChunkBitmap {
+        self.groups.iter().find(|it| it.sole_source_id == sole_source_id).map_or(0, |it| it.chunks)
     }
 }
 
-type QueueEntry = (Priority, BootTime, SegmentIndex);
-
 #[derive(Debug, Default)]
 pub(crate) struct Pulls {
-    /// The segments with waiting chunks: the rarest first, then the oldest claim.
-    queue: BTreeSet<QueueEntry>,
-    /// The claimed chunks of all segments that are below the repair threshold.
-    pub repair_backlog: u32,
+    pub queues: PullQueues,
     active: BTreeMap<ChunkId, ActivePull>,
     pub probe_deadline: Deadline,
     /// No claim needs a renewal before this time.
@@ -100,13 +108,29 @@ impl Pulls {
         pulls_ahead.count() >= MAX_PULLS_PER_SOURCE
     }
 
-    fn update_queue(&mut self, index: SegmentIndex, state: &mut PullState, is_ready: bool) {
-        let waiting = state.select_waiting().zip(state.times).filter(|_| is_ready);
-        let entry = waiting.map(|((priority, _), (claim_time, _))| (priority, claim_time, index));
-        if let Some(previous) = std::mem::replace(&mut state.queue_entry, entry) {
-            self.queue.remove(&previous);
+    /// The pulls at one sole source take no slot of the background class, because it can stall them.
+    fn has_free_slot(&self, class: TrafficClass) -> bool {
+        let sole_sources =
+            self.active.values().map(|pull| &pull.source_ids).filter(|ids| ids.len() == 1);
+        let counts =
+            sole_sources.clone().map(|ids| sole_sources.clone().filter(|it| *it == ids).count());
+        let limit = PULL_COUNT_LIMITS[class as usize];
+        self.active.len() < limit
+            || class == TrafficClass::Background
+                && self.active.len()
+                    < limit + counts.max().unwrap_or(0).min(2 * MAX_PULLS_PER_SOURCE)
+    }
+
+    /// Queues the rarest chunks of each group that have no pull yet, if the segment `is_ready`.
+    fn update_queues(&mut self, index: SegmentIndex, state: &mut PullState, is_ready: bool) {
+        for group in &mut state.groups {
+            self.queues.remove_group(group);
+            let waiting = state.plan.select_most_urgent(group.chunks & !state.active);
+            let waiting = waiting.zip(state.times).filter(|_| is_ready);
+            group.entry =
+                waiting.map(|((priority, _), (claim_time, _))| (priority, claim_time, index));
+            self.queues.insert_group(group);
         }
-        self.queue.extend(entry);
     }
 }
 
@@ -124,15 +148,18 @@ impl ReplicaControl {
             return;
         }
         let segment_id = segment.id;
-        // Such a pull would otherwise wait for the long timeout of a last source.
+        // A pull without a source would otherwise wait for the long timeout of its last one.
         let orphaned = self.select_pulls(index, |pull, holder_ids| {
             !pull.source_ids.iter().any(|id| holder_ids.contains(id))
+                || holder_ids.len() > 1 && now - pull.start_time >= MAX_PULL_AGE
         });
+        let groups = if plan.claimed == 0 { Vec::new() } else { self.group_claims(index, plan) };
         let state = &mut self.table[index].activity_mut().pull;
         state.plan = plan;
-        self.pulls.repair_backlog -= state.repair_backlog;
-        state.repair_backlog = (plan.repairs & plan.claimed).count_ones();
-        self.pulls.repair_backlog += state.repair_backlog;
+        state.groups.iter().for_each(|group| self.pulls.queues.remove_group(group));
+        let has_other_repairs = self.pulls.queues.count_repairs() > 0;
+        state.groups = groups;
+        state.groups.iter().for_each(|group| self.pulls.queues.insert_group(group));
         for chunk_id in segment_id.list_chunks(state.active & !state.cancelled) {
             // A pull whose class has risen starts again, or it would wait for the rest of its segment.
             let class = self.pulls.active[&chunk_id].class;
@@ -145,9 +172,7 @@ impl ReplicaControl {
         }
         if !state.has_claim() {
             state.times = None;
-        } else if state.times.is_none()
-            && (plan.repairs == 0 || self.pulls.repair_backlog > state.repair_backlog)
-        {
+        } else if state.times.is_none() && (plan.repairs == 0 || has_other_repairs) {
             // Moves, and the repairs after a mass loss, start together and would overload the voters.
             state.times = Some((now, now));
         } else if state.times.is_none() {
@@ -159,8 +184,12 @@ impl ReplicaControl {
         let is_ready = state.times.is_some_and(|(claim_time, index_deadline)| {
             !deadline.wait_until(now, index_deadline.max(claim_time + claim_delay))
         });
-        self.pulls.update_queue(index, state, is_ready);
+        self.pulls.update_queues(index, state, is_ready);
         state.backoff.expire_failures(now, deadline);
+        state.released = state.get_released_chunks(now);
+        if state.has_claim() {
+            deadline.schedule(now + MAX_PULL_AGE / 2);
+        }
     }
 
     /// Returns the chunks of a segment whose running pull satisfies `is_selected`, which also gets
@@ -201,25 +230,52 @@ impl ReplicaControl {
         }
     }
 
+    /// Returns the claimed chunks of `plan`, grouped by their sole source.
+    fn group_claims(&self, index: SegmentIndex, plan: PullPlan) -> Vec<ChunkGroup> {
+        let list_records = || self.subscriber.list_records(&self.table[index]);
+        let counts = CopyCounts::from_iter(list_records().map(|(record, _)| record.held));
+        let sole_chunks = counts.select_at_least(1) & counts.select_below(2);
+        let groups = list_records()
+            .map(|(record, link)| (Some(link.peer.peer_id()), record.held & sole_chunks));
+        let build_group = |(sole_source_id, chunks): (_, ChunkBitmap)| {
+            let chunks = chunks & plan.claimed;
+            let repair_count = (chunks & plan.repairs).count_ones();
+            (chunks != 0).then_some(ChunkGroup {
+                sole_source_id,
+                chunks,
+                repair_count,
+                entry: None,
+            })
+        };
+        groups.chain([(None, !sole_chunks)]).filter_map(build_group).collect()
+    }
+
     /// Returns the first queue entry that can start a pull, and its chunks that have a free source.
     fn select_next_pull(&self) -> Option<(QueueEntry, ChunkBitmap)> {
-        for &entry in self.pulls.queue.iter().take(MAX_SCANNED_SEGMENT_COUNT) {
-            let ((_, class), _, index) = entry;
-            if self.pulls.active.len() >= PULL_COUNT_LIMITS[class as usize] {
-                break;
-            }
-            let segment = &self.table[index];
-            let state = &segment.activity().pull;
-            let (_, waiting) =
-                state.select_waiting().expect("a queued segment has a waiting chunk");
-            let free_sources = (self.subscriber.list_records(segment))
-                .filter(|(_, link)| !self.pulls.is_saturated(link.peer.peer_id(), class));
-            let chunks = waiting & free_sources.fold(0, |chunks, (record, _)| chunks | record.held);
-            if chunks != 0 {
-                return Some((entry, chunks));
-            }
-        }
-        None
+        let candidates = self.pulls.queues.list_queues().filter_map(|(sole_source_id, entries)| {
+            let scanned_count =
+                if sole_source_id.is_some() { 1 } else { MAX_SCANNED_SEGMENT_COUNT };
+            (entries.iter().take(scanned_count))
+                .take_while(|((_, class), ..)| self.pulls.has_free_slot(*class))
+                .map(|&entry| (entry, self.select_startable_chunks(entry, sole_source_id)))
+                .find(|&(_, chunks)| chunks != 0)
+        });
+        candidates.min()
+    }
+
+    fn select_startable_chunks(
+        &self,
+        entry: QueueEntry,
+        sole_source_id: Option<PeerId>,
+    ) -> ChunkBitmap {
+        let ((_, class), _, index) = entry;
+        let (segment, state) = (&self.table[index], &self.table[index].activity().pull);
+        let waiting =
+            state.plan.select_most_urgent(state.get_group_chunks(sole_source_id) & !state.active);
+        let (_, waiting) = waiting.expect("a queued group has a waiting chunk");
+        let free_sources = (self.subscriber.list_records(segment))
+            .filter(|(_, link)| !self.pulls.is_saturated(link.peer.peer_id(), class));
+        waiting & free_sources.fold(0, |chunks, (record, _)| chunks | record.held)
     }
 
     pub(crate) fn start_pulls(&mut self, now: BootTime, view: &View) {
@@ -235,10 +291,15 @@ impl ReplicaControl {
             let bit = 1u64.rotate_left(waiting.rotate_right(offset).trailing_zeros() + offset);
             state.active |= bit;
 
-            self.pulls.update_queue(index, state, true);
+            self.pulls.update_queues(index, state, true);
+            let has_failed = state.backoff.failure_count > 0;
             let chunk_id = segment_id.list_chunks(bit).next().expect("one bit is set");
-            let sources = self.list_sources(now, view, index, bit, class);
+            let mut sources = self.list_sources(now, view, index, bit, class);
             let source_ids = sources.iter().map(|source| source.peer_id).collect();
+            if sources.len() > 1 && !has_failed {
+                // A pull would otherwise switch to it while the others are busy.
+                sources.retain(|source| !self.suspect_content.is_avoided(now, source.peer_id));
+            }
             self.pulls.active.insert(chunk_id, ActivePull { source_ids, class, start_time: now });
             self.outbox.push(ReplicaOutput::Pull { chunk_id, sources, class });
             if class == TrafficClass::Repair {
@@ -260,8 +321,8 @@ impl ReplicaControl {
         }
     }
 
-    /// Returns the holders of a chunk, best first: responsive, neither saturated nor congested,
-    /// with an idle link, in the local zone, and with the fewest outstanding pulls. The last
+    /// Returns the holders of a chunk, best first: not avoided, responsive, neither saturated nor
+    /// congested, with an idle link, in the local zone, and with the fewest outstanding pulls. The last
     /// criterion gives each of two sources a share in proportion to its rate.
     fn list_sources(
         &mut self,
@@ -284,6 +345,7 @@ impl ReplicaControl {
                 is_congested || peer.zone != view.local().zone,
             ];
             (
+                self.suspect_content.is_avoided(now, peer.peer_id()),
                 view.is_suspected(peer.peer_id()),
                 self.pulls.is_saturated(peer.peer_id(), class),
                 disadvantages,
@@ -302,10 +364,18 @@ impl ReplicaControl {
             self.pulls.renewal_time = now + CLAIM_RENEWAL_INTERVAL;
             state.backoff = Backoff::default();
             state.plan.claimed &= !bit;
-        } else if state.cancelled & bit == 0 && state.backoff.retry_time <= now {
-            // The claim is released for the duration, so that another peer can take over.
-            state.backoff.record_failure(now, &mut self.rng);
-            state.plan = PullPlan::default();
+        } else if state.cancelled & bit == 0 {
+            // The claim is released for the duration, so that another peer can take over. A chunk that
+            // only one peer advertises may not exist, so its failure releases no chunk of other peers.
+            let released = match pull.source_ids[..] {
+                [source_id] => bit | state.get_group_chunks(Some(source_id)),
+                _ => ChunkBitmap::MAX,
+            };
+            state.released = state.get_released_chunks(now) | released;
+            if state.backoff.retry_time <= now {
+                state.backoff.record_failure(now, &mut self.rng);
+            }
+            state.plan.claimed &= !released;
         }
         state.active &= !bit;
         state.cancelled &= !bit;
@@ -313,6 +383,7 @@ impl ReplicaControl {
         self.finish_transfer(index, bit, is_stored, pull.class == TrafficClass::Background);
         if is_stored {
             self.request_persistent_comparison(chunk_id.segment_id());
+            self.suspect_content.record_pull(chunk_id, pull.source_ids[0]);
             self.tier_moves.withdraw_offer(chunk_id.segment_id());
         }
     }

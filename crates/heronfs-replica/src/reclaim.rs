@@ -32,6 +32,10 @@ const DEAD_NOTICE_DURATION: Duration = Duration::from_secs(30);
 /// asks within 1.5 of its own, which can be twice as long, because each estimates the number of peers.
 const DEAD_HINT_ROUND_COUNT: u32 = 3;
 const DEAD_HINT_MARGIN: Duration = Duration::from_secs(30);
+/// After a suspension, flags of those chunks are ignored for this many times its duration.
+const DEAD_HINT_PAUSE_FACTOR: u32 = 8;
+/// In one of this many sweeps a second holder asks too, because the first may lie about its copy.
+const SECOND_CHECKER_PERIOD: u32 = 8;
 
 #[derive(Debug)]
 pub(crate) struct Reclaim {
@@ -44,6 +48,7 @@ pub(crate) struct Reclaim {
     swept_volumes: BTreeMap<VolumeId, Option<SegmentId>>,
     /// The first sweep has a time within the interval, which is unknown at the start.
     is_phase_drawn: bool,
+    sweep_count: u32,
     /// The stored segments whose last check gave no status. They are dead if the root group then
     /// reports the deletion of their volume. Later segments need a later report, because a restore or a
     /// forced recovery can undo the deletion.
@@ -58,6 +63,7 @@ impl Reclaim {
             swept_ids: BTreeSet::new(),
             swept_volumes: BTreeMap::new(),
             is_phase_drawn: false,
+            sweep_count: 1,
             unanswered_ids: BTreeSet::new(),
         }
     }
@@ -103,6 +109,7 @@ impl ReplicaControl {
             return;
         }
         self.checks.request_sweep(segment_ids);
+        self.reclaim.sweep_count = self.reclaim.sweep_count.wrapping_add(1);
         self.reclaim.next_sweep_time = now + interval.mul_f64(self.rng.random_range(0.5..1.5));
     }
 
@@ -110,14 +117,16 @@ impl ReplicaControl {
     /// holder of a flagged chunk, whose first check may have failed: the checker of a pack keeps that role.
     fn is_checker(&self, view: &View, segment: &Segment) -> bool {
         let local_hash = compute_rendezvous_hash(segment.key, view.local().peer_id());
-        let mut holders =
-            self.subscriber.list_records(segment).filter(|(record, _)| record.held != 0);
+        let mut prior_holders = self.subscriber.list_records(segment).filter(|(record, link)| {
+            record.held != 0
+                && compute_rendezvous_hash(segment.key, link.peer.peer_id()) <= local_hash
+        });
+        let max_prior_count =
+            usize::from(self.reclaim.sweep_count.is_multiple_of(SECOND_CHECKER_PERIOD));
         segment.held != 0
             && (!self.is_member(segment.key)
                 || segment.held & segment.activity().dead_hints.get_chunks() != 0
-                || holders.all(|(_, link)| {
-                    compute_rendezvous_hash(segment.key, link.peer.peer_id()) > local_hash
-                }))
+                || prior_holders.nth(max_prior_count).is_none())
     }
 
     /// Applies the index's `statuses` of the blobs of a segment, each with that blob's chunks. A status
@@ -228,6 +237,7 @@ impl ReplicaControl {
                 hinted |= chunks;
                 chunks
             }
+            true if deadline.wait_until(now, time + duration * DEAD_HINT_PAUSE_FACTOR) => chunks,
             true => flagged,
             false => 0,
         });

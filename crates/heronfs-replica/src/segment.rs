@@ -90,8 +90,8 @@ pub(crate) struct Activity {
     /// The index has said that these chunks are dead. Until their deadline the local peer deletes
     /// them, and advertises that.
     pub dead_notices: ChunkDeadlines,
-    /// A dead flag suspends the decisions about these chunks until their deadline. They stay while any
-    /// peer has the flag, so that a false one does so only once.
+    /// A dead flag suspends the decisions about these chunks until their deadline. They stay for a
+    /// pause, and while any peer has the flag, so that false ones suspend repair only briefly.
     pub dead_hints: ChunkDeadlines,
 }
 

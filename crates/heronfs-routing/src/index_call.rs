@@ -13,6 +13,7 @@ use heronfs_proto::index::{
 };
 use heronfs_proto::{BootTime, Contact, Identity, RingKey};
 
+use crate::answers::limit_location;
 use crate::hedging::{DelayCause, HedgeTimer, MAX_HEDGE_DELAY, RELAY_DELAY_FACTOR};
 use crate::router::CallClass;
 use crate::{CallId, CallSet, Group, Lookup, Output, PendingCall, Procedure, Router, RoutingError};
@@ -408,7 +409,8 @@ impl IndexCall {
     }
 
     /// Continues with the index peers that a storage peer has named instead of relaying the query.
-    fn queue_named_relays(&mut self, now: BootTime, target: Target, location: Location) {
+    fn queue_named_relays(&mut self, now: BootTime, target: Target, mut location: Location) {
+        limit_location(Subject::IndexSwarm(self.key), &mut location);
         let Location { responder, mut nearest, .. } = location;
         self.delivery_count -= 1;
         self.router.add_index_peers(now, &nearest);

@@ -5,6 +5,7 @@
 //! driver runs either, and both learn from and write to a shared [`Router`]. A peer forwards a
 //! client's lookup with a [`Relay`].
 
+mod answers;
 mod group;
 mod hedging;
 mod index_call;

@@ -14,6 +14,7 @@ use heronfs_proto::control::{
 };
 use heronfs_proto::{BootTime, Contact, ExtraPositions, MIN_COPIES, PeerId, RingKey, SegmentId};
 
+use crate::answers::{limit_location, merge_answers};
 use crate::hedging::{DelayCause, HedgeTimer, MAX_HEDGE_DELAY, RELAY_DELAY_FACTOR};
 use crate::router::{CallClass, Health};
 use crate::{CallId, CallSet, Output, PendingCall, Procedure, Router, RoutingError};
@@ -403,7 +404,9 @@ impl Lookup {
         let has_answers = useful_count >= self.required_answer_count
             || self.answers.len() >= EMPTY_ANSWER_QUORUM.max(self.required_answer_count);
         let is_complete = has_answers && !(needs_every_seed && self.is_asking_remaining_seeds);
-        if !is_complete && !self.ask_candidates(now) && self.answers.is_empty() {
+        // The only responder so far may have named false contacts.
+        let lacks_responders = self.answers.len() < self.required_answer_count.min(2);
+        if !is_complete && !self.ask_candidates(now) && lacks_responders {
             while self.calls.iter_pending().next().is_none() && !self.unasked_seeds.is_empty() {
                 self.ask_seeds(now);
             }
@@ -428,7 +431,7 @@ impl Lookup {
         }
         let mut answers = std::mem::take(&mut self.answers);
         answers.retain(|(_, answer)| useful_count == 0 || self.is_useful(answer));
-        if let Some(answer) = merge_answers(answers) {
+        if let Some(answer) = merge_answers(answers, self.subject) {
             for (&(_, target), &progress) in &self.candidates {
                 if progress == Progress::Stalled {
                     self.router.record_failure(now, target);
@@ -485,7 +488,13 @@ impl Procedure for Lookup {
     ) {
         let Some(call) = self.calls.complete_call(call_id) else { return };
         match result {
-            Ok(Response::Location(location)) => {
+            Ok(Response::Location(mut location))
+                if call
+                    .target
+                    .peer_id
+                    .is_none_or(|peer_id| peer_id == location.responder.peer_id) =>
+            {
+                limit_location(self.subject, &mut location);
                 self.router.record_answer(now, call, CallClass::Locate, self.key);
                 self.set_progress(call.target, Progress::Replied);
                 self.handle_location(now, location);
@@ -495,7 +504,7 @@ impl Procedure for Lookup {
                 self.handle_failure(now, call.target, &CallError::Rejected(cause));
             }
             Ok(_) => {
-                let error = CallError::Lost("the reply is not a location".to_owned());
+                let error = CallError::Lost("the reply is not a location of that peer".to_owned());
                 self.handle_failure(now, call.target, &error);
             }
             Err(error) => self.handle_failure(now, call.target, &error),
@@ -537,34 +546,4 @@ pub fn select_part_holders(part_id: SegmentId, mut holders: Vec<Holder>) -> Vec<
         holder.held != 0
     });
     holders
-}
-
-/// Returns the union of `answers` in order of arrival. A holder's report of its own bitmap
-/// replaces the reports of others.
-fn merge_answers(answers: Vec<(PeerId, Answer)>) -> Option<Answer> {
-    let mut answers = answers.into_iter();
-    let (_, mut merged) = answers.next()?;
-    for (responder_id, answer) in answers {
-        match (&mut merged, answer) {
-            (Answer::Peers(merged), Answer::Peers(peers)) => {
-                for peer in peers {
-                    if merged.iter().all(|known| known.peer_id != peer.peer_id) {
-                        merged.push(peer);
-                    }
-                }
-            }
-            (Answer::Holders(merged), Answer::Holders(holders)) => {
-                for holder in holders {
-                    let peer_id = holder.contact.peer_id;
-                    match merged.iter_mut().find(|known| known.contact.peer_id == peer_id) {
-                        Some(known) if peer_id == responder_id => *known = holder,
-                        Some(_) => {}
-                        None => merged.push(holder),
-                    }
-                }
-            }
-            _ => {}
-        }
-    }
-    Some(merged)
 }

@@ -186,12 +186,15 @@ impl Router {
         self.lock_state().seeds.clone()
     }
 
-    /// Adds starting points for later lookups. A peer passes the neighbors nearest to the key.
+    /// Adds starting points for later lookups. A peer passes the neighbors nearest to the key. None
+    /// replaces the address at which a peer has just replied.
     pub fn add_contacts(&self, now: BootTime, contacts: impl IntoIterator<Item = Contact>) {
         let mut state = self.lock_state();
         for contact in contacts {
             let cached = state.contacts.get(&contact.peer_id);
-            if cached.is_none_or(|cached| cached.address != contact.address) {
+            if cached.is_none_or(|it| {
+                it.address != contact.address && it.get_health(now) != Health::Responsive
+            }) {
                 state.insert_contact(now, contact, Health::Unknown);
             }
         }

@@ -99,7 +99,8 @@ pub(crate) fn select_equal_copies<'a>(
 
 /// Asks holders until [`MIN_COPIES`] distinct peers have confirmed each chunk.
 ///
-/// An upload's chain can reach a holder that the client cannot, so another holder relays that question.
+/// An upload's chain can reach a holder that the client cannot, so an index peer relays that question.
+/// The transport sends it to no storage peer, which could forge the replies of all holders.
 #[derive(Debug)]
 pub struct CopyCheck {
     router: Router,
@@ -108,15 +109,17 @@ pub struct CopyCheck {
     segments: Copies,
     batch_length: usize,
     /// The holder that the pending call to each peer is about, and the segments in request order.
-    questions: BTreeMap<Target, (PeerId, Vec<SegmentId>)>,
+    questions: BTreeMap<Target, (Contact, Vec<SegmentId>)>,
     /// When each asked holder has last answered directly, and when each peer was last asked through a
     /// relay or as one.
     answer_times: BTreeMap<Contact, Option<BootTime>>,
     relay_times: BTreeMap<PeerId, BootTime>,
+    /// The relays to which the transport has sent nothing in this round, such as storage peers.
+    failed_relays: BTreeSet<Target>,
     /// The peers of release 0.2.0, which cannot compare content.
     old_peers: BTreeSet<Target>,
-    /// Each reply, with the time at which its call started.
-    confirmations: BTreeMap<SegmentId, BTreeMap<PeerId, (BootTime, ChunkBitmap)>>,
+    /// Each reply, with the time at which its call started. A lookup can add false addresses of a holder.
+    confirmations: BTreeMap<SegmentId, BTreeMap<Contact, (BootTime, ChunkBitmap)>>,
     lookups: BTreeMap<SegmentId, Vec<Lookup>>,
     has_started_lookups: bool,
     started_at: BootTime,
@@ -137,6 +140,7 @@ impl CopyCheck {
             questions: BTreeMap::new(),
             answer_times: BTreeMap::new(),
             relay_times: BTreeMap::new(),
+            failed_relays: BTreeSet::new(),
             old_peers: BTreeSet::new(),
             confirmations: BTreeMap::new(),
             lookups: BTreeMap::new(),
@@ -160,6 +164,7 @@ impl CopyCheck {
             self.questions.remove(&call.target);
             self.batch_length = REDUCED_BATCH_LENGTH;
         }
+        self.failed_relays.clear();
         self.ask_holders(now);
         self.start_lookups(now);
     }
@@ -170,7 +175,7 @@ impl CopyCheck {
         for (&segment_id, copies) in self.segments.iter().take(self.batch_length) {
             let replies = self.confirmations.get(&segment_id);
             let is_unasked = |holder: &&Contact| {
-                let reply = replies.and_then(|replies| replies.get(&holder.peer_id));
+                let reply = replies.and_then(|replies| replies.get(*holder));
                 reply.is_none_or(|(asked_at, _)| *asked_at < self.round_started_at)
             };
             for &holder in copies.holders.iter().filter(is_unasked) {
@@ -184,7 +189,7 @@ impl CopyCheck {
                 None => Request::ConfirmCopies(segment_ids.clone()),
             };
             self.calls.start_call(now, holder.into(), request);
-            self.questions.insert(holder.into(), (holder.peer_id, segment_ids));
+            self.questions.insert(holder.into(), (holder, segment_ids));
             self.answer_times.entry(holder).or_default();
         }
     }
@@ -201,7 +206,8 @@ impl CopyCheck {
         (has_hashes && !self.old_peers.contains(&receiver.into())).then_some(digests)
     }
 
-    /// Has each idle peer that answers ask one silent holder, at most once a round for each holder.
+    /// Has each idle holder that answers, and then each voter, ask one silent holder,
+    /// at most once a round for each holder.
     fn ask_relays(&mut self, now: BootTime) {
         let get_relay_time = |peer: &Contact| self.relay_times.get(&peer.peer_id).copied();
         // The order gets past a relay that cannot reach the holder either, or is too old to relay.
@@ -210,7 +216,15 @@ impl CopyCheck {
         let (mut relays, mut holders): (Vec<_>, Vec<_>) = peers.into_iter().partition(|peer| {
             self.answer_times[peer].is_some_and(|time| now - time < CONFIRMATION_LIFETIME)
         });
-        relays.retain(|&relay| !self.questions.contains_key(&relay.into()));
+        let group = self.segments.keys().next().map(|id| id.blob_id.volume_id.ring_key());
+        let mut voters = group.map_or(Vec::new(), |group| self.router.list_voters(group));
+        voters.retain(|voter| !self.answer_times.contains_key(voter));
+        relays.extend(voters);
+        relays.sort_by_key(get_relay_time);
+        relays.retain(|&relay| {
+            !self.questions.contains_key(&relay.into())
+                && !self.failed_relays.contains(&relay.into())
+        });
         holders.retain(|holder| get_relay_time(holder) < Some(self.round_started_at));
         for (holder, relay) in holders.into_iter().zip(relays) {
             self.relay_times.extend([(holder.peer_id, now), (relay.peer_id, now)]);
@@ -222,17 +236,23 @@ impl CopyCheck {
                 None => Request::RelayConfirmation(holder.peer_id, segment_ids.clone()),
             };
             self.calls.start_call(now, relay.into(), request);
-            self.questions.insert(relay.into(), (holder.peer_id, segment_ids));
+            self.questions.insert(relay.into(), (holder, segment_ids));
         }
     }
 
     /// Returns, for each segment of the batch that has one, a chunk below the minimum and its copy count.
     fn iter_shortages(&self, now: BootTime) -> impl Iterator<Item = (ChunkId, usize)> {
         self.segments.iter().take(self.batch_length).filter_map(move |(segment_id, copies)| {
-            let replies = self.confirmations.get(segment_id).into_iter().flat_map(BTreeMap::values);
-            let recent = replies.filter(|(asked_at, _)| now - *asked_at < CONFIRMATION_LIFETIME);
+            let mut recent = BTreeMap::<PeerId, ChunkBitmap>::new();
+            for (holder, (asked_at, held)) in
+                self.confirmations.get(segment_id).into_iter().flatten()
+            {
+                if now - *asked_at < CONFIRMATION_LIFETIME {
+                    *recent.entry(holder.peer_id).or_default() |= held;
+                }
+            }
             let count_copies = |chunk_id: ChunkId| {
-                (chunk_id, recent.clone().filter(|(_, held)| held & chunk_id.bit() != 0).count())
+                (chunk_id, recent.values().filter(|&held| held & chunk_id.bit() != 0).count())
             };
             let mut counts = segment_id.list_chunks(copies.chunks).map(count_copies);
             counts.find(|&(_, copy_count)| copy_count < MIN_COPIES.into())
@@ -328,8 +348,13 @@ impl Procedure for CopyCheck {
             }
             return self.run_due_work(now);
         };
-        let (holder_id, segment_ids) =
+        let (holder, segment_ids) =
             self.questions.remove(&call.target).expect("each call has a question");
+        let is_relayed = call.target != holder.into();
+        if is_relayed && matches!(result, Err(CallError::Unreachable(_))) {
+            self.failed_relays.insert(call.target);
+            self.relay_times.remove(&holder.peer_id);
+        }
         if matches!(result, Err(CallError::Unsupported(_))) && self.old_peers.insert(call.target) {
             self.ask_holders(now);
             return self.run_due_work(now);
@@ -340,12 +365,15 @@ impl Procedure for CopyCheck {
                 // The holder is now connected, so the lookups of nearby keys can start at it.
                 self.router.record_reply(now, call.target);
                 let (peer_id, address) = (call.target.peer_id, call.target.address);
-                self.answer_times
-                    .extend(peer_id.map(|peer_id| (Contact { peer_id, address }, Some(now))));
+                if let Some(peer_id) = peer_id {
+                    self.answer_times
+                        .entry(Contact { peer_id, address })
+                        .and_modify(|it| *it = Some(now));
+                }
                 bitmaps
             }
             // The holder may still answer directly.
-            _ if call.target.peer_id != Some(holder_id) => Vec::new(),
+            _ if is_relayed => Vec::new(),
             // A failure withdraws the holder's earlier confirmations.
             _ => vec![0; segment_ids.len()],
         };
@@ -353,7 +381,7 @@ impl Procedure for CopyCheck {
             self.confirmations
                 .entry(segment_id)
                 .or_default()
-                .insert(holder_id, (call.started_at, held));
+                .insert(holder, (call.started_at, held));
         }
         self.run_due_work(now);
     }

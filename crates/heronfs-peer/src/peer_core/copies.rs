@@ -18,6 +18,7 @@ impl PeerCore {
         &mut self,
         now: BootTime,
         token: RequestToken,
+        is_for_client: bool,
         segments: impl ExactSizeIterator<Item = (SegmentId, Option<SegmentDigest>)>,
     ) {
         if segments.len() > MAX_CONFIRMED_SEGMENTS {
@@ -32,7 +33,13 @@ impl PeerCore {
             let asked = expected.filter(|it| it.chunks != 0 && segment_id.blob_id.is_packed());
             let chunks = self.get_counted_chunks(segment_id)
                 & asked.map_or(ChunkBitmap::MAX, |it| it.chunks);
-            CheckedCopies { segment_id, chunks, expected, hashes: Default::default() }
+            CheckedCopies {
+                segment_id,
+                chunks,
+                expected,
+                is_for_client,
+                hashes: Default::default(),
+            }
         }));
         if copies.iter().all(|it| it.chunks == 0) {
             return self.confirm_copies(now, token, copies);
@@ -49,13 +56,18 @@ impl PeerCore {
         copies: Vec<CheckedCopies>,
     ) {
         let (mut bitmaps, mut digests) = (Vec::new(), Vec::new());
-        for CheckedCopies { segment_id, chunks, expected, hashes } in copies {
+        for CheckedCopies { segment_id, chunks, expected, is_for_client, hashes } in copies {
             bitmaps.push(chunks & self.get_counted_chunks(segment_id));
             let Some(expected) = expected else { continue };
             digests.push(hashes.compute_digest(expected.chunks));
-            if hashes.compare_digest(expected) == Some(false) {
-                self.notify_replica(now, ReplicaInput::CompareSegment(segment_id));
-            }
+            let input = match hashes.compare_digest(expected) {
+                Some(false) => ReplicaInput::CompareSegment(segment_id),
+                Some(true) if is_for_client => {
+                    ReplicaInput::ContentConfirmed(segment_id, expected.chunks)
+                }
+                _ => continue,
+            };
+            self.notify_replica(now, input);
         }
         let response = match digests.is_empty() {
             true => Response::Copies(bitmaps),

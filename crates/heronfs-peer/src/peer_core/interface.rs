@@ -67,6 +67,8 @@ pub struct CheckedCopies {
     pub chunks: ChunkBitmap,
     /// The caller's digest, if it sent one.
     pub expected: Option<SegmentDigest>,
+    /// The caller is no peer, so its digest is that of a writer or of the index.
+    pub is_for_client: bool,
     /// The driver adds the stored hash of each chunk in [`Self::get_compared_chunks`].
     pub hashes: SegmentHashes,
 }

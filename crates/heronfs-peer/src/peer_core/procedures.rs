@@ -149,7 +149,13 @@ impl Procedures {
             LookupUser::IndexSwarm | LookupUser::VoterRegistration => Subject::IndexSwarm(key),
             LookupUser::Replica => Subject::Swarm(key),
         };
-        let lookup = Lookup::without_relay(now, &self.router, subject, PROCEDURE_TIMEOUT);
+        let lookup = match user {
+            // One storage peer must not keep a guest from its swarm.
+            LookupUser::Replica => {
+                Lookup::with_answer_count(now, &self.router, subject, PROCEDURE_TIMEOUT, 2)
+            }
+            _ => Lookup::without_relay(now, &self.router, subject, PROCEDURE_TIMEOUT),
+        };
         self.insert_task(Task::Lookup(user, key, lookup.into()));
     }
 

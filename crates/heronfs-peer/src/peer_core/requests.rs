@@ -84,11 +84,12 @@ impl PeerCore {
                 Response::Failed("the transport answers this request".to_owned())
             }
             Request::ConfirmCopies(segment_ids) => {
-                return self.check_copies(now, token, segment_ids.into_iter().map(|id| (id, None)));
+                let segments = segment_ids.into_iter().map(|id| (id, None));
+                return self.check_copies(now, token, identity.role != Role::Peer, segments);
             }
             Request::CompareCopies(digests) => {
                 let segments = digests.into_iter().map(|(id, digest)| (id, Some(digest)));
-                return self.check_copies(now, token, segments);
+                return self.check_copies(now, token, identity.role != Role::Peer, segments);
             }
             Request::RelayQuery(_)
             | Request::DelegatedQuery { .. }

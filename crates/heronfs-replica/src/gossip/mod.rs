@@ -5,6 +5,7 @@
 
 mod publisher;
 mod subscriber;
+mod wait_budget;
 
 use std::time::Duration;
 

@@ -182,6 +182,11 @@ impl Publisher {
         self.streams.contains_key(&peer_id)
     }
 
+    /// Half of the streams are kept for the hosts that lookups return.
+    pub fn has_spare_streams(&self) -> bool {
+        self.streams.len() < MAX_STREAM_COUNT / 2
+    }
+
     pub fn set_contact(&mut self, contact: Contact) {
         self.streams.entry(contact.peer_id).and_modify(|stream| stream.contact = contact);
     }

@@ -13,6 +13,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use slab::Slab;
 
+use super::wait_budget::WaitBudgets;
 use super::{GUEST_LEASE, compute_checksum, get_local_keys};
 use crate::backoff::{Backoff, Deadline};
 use crate::key_set::KeySet;
@@ -28,10 +29,12 @@ const LINKS_PER_POSITION: usize = 512;
 const MIN_RADIUS: usize = SWARM_PEERS_PER_SIDE + 1;
 const RADIUS: usize = SWARM_PEERS_PER_SIDE + 2;
 const MAX_RADIUS: usize = SWARM_PEERS_PER_SIDE + 5;
-/// Decisions wait at most this long for the snapshot of a live peer.
+/// Decisions wait at most this long for each page of a live peer's snapshot, within its budget.
 const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(20);
 /// The pulling bits of a peer that neither stores a chunk nor renews them for this long are ignored.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(20);
+/// Renewals count for this long after the peer has last stored a chunk, or made its first claim.
+const MAX_RENEWAL_DURATION: Duration = Duration::from_secs(600);
 
 const _: () = assert!(MAX_RADIUS <= NEAR_NEIGHBORS_PER_SIDE);
 const _: () = assert!(LINKS_PER_POSITION * MAX_POSITION_COUNT as usize <= 1 << 15);
@@ -48,6 +51,7 @@ pub(crate) struct Subscriber {
     purging: BTreeSet<usize>,
     range: KeySet,
     max_link_count: usize,
+    wait_budgets: WaitBudgets,
     deadline: Deadline,
     /// No subscription is sent before this time.
     resume_time: BootTime,
@@ -80,6 +84,7 @@ pub(crate) struct Link {
     /// The pulling bits of this link count until this time.
     pub progress_deadline: BootTime,
     progress_timeout: Duration,
+    renewal_deadline: BootTime,
 }
 
 impl Link {
@@ -107,6 +112,7 @@ impl Link {
         set_membership(&mut self.segments, index, state != SegmentState::default());
         if self.claim_count == 0 || state.held & !previous.held != 0 {
             self.progress_deadline = now + self.progress_timeout;
+            self.renewal_deadline = now + MAX_RENEWAL_DURATION;
         }
         self.claim_count += usize::from(state.pulling != 0);
         self.claim_count -= usize::from(previous.pulling != 0);
@@ -122,6 +128,7 @@ impl Subscriber {
             purging: BTreeSet::new(),
             range: KeySet::from_ranges([KeyRange::ALL]),
             max_link_count: LINKS_PER_POSITION,
+            wait_budgets: WaitBudgets::default(),
             deadline: Deadline::default(),
             resume_time: BootTime::ZERO,
             has_news: false,
@@ -245,6 +252,7 @@ impl Subscriber {
                 claim_count: 0,
                 progress_deadline: now,
                 progress_timeout: PROGRESS_TIMEOUT,
+                renewal_deadline: now,
             });
             self.indexes.insert(peer_id, link_index);
             return self.restart_stream(now, link_index);
@@ -266,11 +274,11 @@ impl Subscriber {
     /// gives it time to register.
     pub fn remove_neighbor(&mut self, now: BootTime, peer_id: PeerId, is_live: bool) {
         let Some(&link_index) = self.indexes.get(&peer_id) else { return };
+        self.end_wait(now, link_index);
         let has_capacity = self.links.len() < self.max_link_count;
         let link = &mut self.links[link_index];
         if is_live && has_capacity && !link.segments.is_clear() {
             link.lease_deadline = Some(now + GUEST_LEASE);
-            link.snapshot_deadline = Deadline::default();
             self.deadline.schedule(now + GUEST_LEASE);
         } else {
             self.remove_link(link_index);
@@ -308,9 +316,19 @@ impl Subscriber {
     fn schedule_subscribe(&mut self, now: BootTime, link_index: usize) {
         let link = &mut self.links[link_index];
         if self.pending.insert(link_index) {
-            link.snapshot_deadline = Deadline(Some(now + SNAPSHOT_TIMEOUT));
+            let timeout = self.wait_budgets.take_time(now, link.peer.peer_id(), SNAPSHOT_TIMEOUT);
+            link.snapshot_deadline = Deadline(Some(now + timeout));
+            self.deadline.schedule(now + timeout);
         }
         self.deadline.schedule(now.max(link.subscribe_backoff.retry_time));
+    }
+
+    /// Stops waiting for the snapshot of a link.
+    fn end_wait(&mut self, now: BootTime, link_index: usize) {
+        let link = &mut self.links[link_index];
+        if let Some(time) = link.snapshot_deadline.0.take() {
+            self.wait_budgets.refund_time(now, link.peer.peer_id(), time - now);
+        }
     }
 
     /// Moves the subscription if the view has changed enough.
@@ -329,7 +347,7 @@ impl Subscriber {
             let is_guest = link.lease_deadline.is_some();
             self.schedule_subscribe(now, link_index);
             if is_guest {
-                self.links[link_index].snapshot_deadline = Deadline::default();
+                self.end_wait(now, link_index);
             }
         }
     }
@@ -364,6 +382,7 @@ impl Subscriber {
                 // All links share one allocation.
                 link.coverage = self.range.clone();
                 link.subscribe_backoff = Backoff::default();
+                self.end_wait(now, link_index);
                 self.pending.remove(&link_index);
             } else {
                 self.schedule_subscribe(now, link_index);
@@ -374,7 +393,9 @@ impl Subscriber {
     pub fn renew_claims(&mut self, now: BootTime, sender_id: PeerId) {
         if let Some(&link_index) = self.indexes.get(&sender_id) {
             let link = &mut self.links[link_index];
-            link.progress_deadline = now + link.progress_timeout;
+            if now < link.renewal_deadline {
+                link.progress_deadline = now + link.progress_timeout;
+            }
         }
     }
 
@@ -393,7 +414,10 @@ impl Subscriber {
             // The snapshot makes progress, so its timeouts start again.
             link.subscribe_backoff = Backoff::default();
             link.subscribe_backoff.record_failure(now, &mut self.rng);
-            link.snapshot_deadline.0 = link.snapshot_deadline.0.map(|_| now + SNAPSHOT_TIMEOUT);
+            if let Some(time) = &mut link.snapshot_deadline.0 {
+                *time = *time
+                    + self.wait_budgets.take_time(now, sender_id, now + SNAPSHOT_TIMEOUT - *time);
+            }
             self.schedule_subscribe(now, link_index);
         }
     }

@@ -91,6 +91,11 @@ pub(crate) fn plan_drops(
     drops.into_iter().map(build_plan).collect()
 }
 
+/// Returns the number of witnesses of a move, after which another peer replaces the copy.
+pub(crate) fn count_move_witnesses(target_copies: u8) -> u8 {
+    MIN_COPIES.max(target_copies - 1)
+}
+
 /// Returns the holder whose copy moves next.
 pub(super) fn select_mover(context: &Context<'_>, schedule: &mut Schedule) -> Option<PeerId> {
     if !context.census.list_holders().any(Replica::is_offering) {
@@ -120,7 +125,7 @@ fn plan_move<'a>(
     }
     let target_copies = context.get_target_copies();
     let receivable = select_receivable(context);
-    let required_count = MIN_COPIES.max(target_copies - 1);
+    let required_count = count_move_witnesses(target_copies);
     let replaceable = receivable | census.counts.select_at_least(target_copies + 1);
     let movable =
         holder.state.held & replaceable & census.counts.select_at_least(required_count + 1);

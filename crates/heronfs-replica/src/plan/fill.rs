@@ -40,12 +40,33 @@ pub(super) fn is_filling(context: &Context<'_>, schedule: &mut Schedule) -> bool
         || has_only_guests && context.is_ring_quiet(schedule)
 }
 
+/// Returns whether every member that is a holder has reported the end of its absence timeout. After
+/// a second timeout one report may be missing, because that holder may lie.
+fn is_refill_due(context: &Context<'_>, state: FillState, schedule: &mut Schedule) -> bool {
+    let Context { now, census, config, unix_seconds, .. } = context;
+    let mut dissenters = census
+        .list_holders()
+        .filter(|holder| !holder.state.flags.is_guest && !holder.state.flags.is_overdue);
+    match (dissenters.next(), dissenters.next()) {
+        (None, _) => true,
+        (Some(holder), None) if !holder.is_local() => {
+            let remaining = state
+                .get_remaining_absence(*unix_seconds, config.absence_timeout.saturating_mul(2));
+            !schedule.deadline.wait_until(*now, *now + remaining.unwrap_or_default())
+        }
+        _ => false,
+    }
+}
+
 pub(crate) fn plan_fill(context: &Context<'_>, schedule: &mut Schedule) -> FillPlan {
     let Context { now, census, segment, unix_seconds, .. } = context;
     let mut plan = FillPlan { state: segment.fill, filled_since: None, filled_guests: Vec::new() };
     let is_dropping = census.has_flag(|flags| flags.is_dropping);
     if census.select_below(context.get_target_copies()) != 0 {
-        if segment.held != 0 && !is_dropping && !census.has_flag(|flags| flags.is_filling) {
+        let mut counts = census.counts;
+        census.add_marked_copies(&mut counts, census.known);
+        let is_short = census.known & counts.select_below(context.get_target_copies()) != 0;
+        if segment.held != 0 && is_short && !census.has_flag(|flags| flags.is_filling) {
             // A clock that was ahead must not postpone the timeout.
             let since =
                 plan.state.below_target_since.map_or(*unix_seconds, |time| time.min(*unix_seconds));
@@ -59,8 +80,7 @@ pub(crate) fn plan_fill(context: &Context<'_>, schedule: &mut Schedule) -> FillP
                 let interval = context.config.absence_timeout / REVIEWS_PER_TIMEOUT;
                 schedule.deadline.schedule(*now + interval.max(NOTICE_INTERVAL));
             }
-            let mut members = census.list_holders().filter(|holder| !holder.state.flags.is_guest);
-            plan.state.is_filling = members.all(|holder| holder.state.flags.is_overdue)
+            plan.state.is_filling = is_refill_due(context, plan.state, schedule)
                 || segment.activity().move_deadline.is_some_and(|deadline| *now < deadline);
         }
         return plan;

@@ -103,6 +103,13 @@ impl<'a> Census<'a> {
         DropPlan { chunks, witnesses, required_count, is_move: false }
     }
 
+    /// Adds a copy of `chunks` to `counts` for each peer that may unmark them again.
+    fn add_marked_copies(&self, counts: &mut CopyCounts, chunks: ChunkBitmap) {
+        for Replica { state, .. } in self.replicas.iter().filter(|it| it.state.flags.is_dropping) {
+            counts.add(chunks & !(state.held | state.pulling));
+        }
+    }
+
     fn has_flag(&self, get_flag: impl Fn(SegmentFlags) -> bool) -> bool {
         self.replicas.iter().any(|replica| get_flag(replica.state.flags))
     }

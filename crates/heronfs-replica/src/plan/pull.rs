@@ -115,7 +115,8 @@ pub(crate) fn plan_pull(context: &Context<'_>, schedule: &mut Schedule) -> PullP
     schedule.depends_on_view = true;
     let repairs = census.select_below(repair_threshold);
     let class = PeerClass::from(&**context.view.local());
-    if !can_pull(config, context.view.local()) || activity.pull.backoff.retry_time > context.now {
+    let shortage = shortage & !activity.pull.get_released_chunks(context.now);
+    if !can_pull(config, context.view.local()) || shortage == 0 {
         return PullPlan::default();
     }
     // A suspicion hastens a pull, but never causes one.
@@ -181,11 +182,8 @@ impl Planner<'_> {
             if class == PeerClass::HasRoom { shortage } else { shortage & self.repairs };
         let declined = self.select_declined();
         let mut claimed = self.add_claims(previous.claimed & retainable & !declined, schedule);
-        let mut unclaimed = shortage & !claimed & self.select_needed(class);
-        if census.has_flag(|flags| flags.is_dropping) {
-            // The marked copy may be unmarked again.
-            unclaimed &= self.repairs;
-        }
+        census.add_marked_copies(&mut self.counts, !self.repairs);
+        let unclaimed = shortage & !claimed & self.select_needed(class);
         let (deficit, since) = match previous.deficit {
             Some((chunks, since)) if chunks & unclaimed != 0 => (chunks & unclaimed, since),
             _ => (unclaimed, *now),
@@ -228,7 +226,8 @@ impl Planner<'_> {
         let is_throttled = !gossip_delay.is_zero() && *burst_size < MAX_BUSY_REPAIR_BACKLOG / 4;
         let is_busy = view.local().link_busy || is_throttled;
         let limit = if is_busy { MAX_BUSY_REPAIR_BACKLOG } else { MAX_REPAIR_BACKLOG };
-        let is_backlogged = pull.active == 0 && repair_backlog - pull.repair_backlog >= limit;
+        let is_backlogged =
+            pull.active == 0 && repair_backlog.saturating_sub(pull.count_repairs()) >= limit;
         if is_backlogged { self.repairs & !self.last_copies } else { 0 }
     }
 

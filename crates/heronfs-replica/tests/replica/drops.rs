@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use heronfs_proto::SegmentId;
 use heronfs_proto::replica::{DropPlan, ReplicaBody, ReplicaMessage};
-use heronfs_proto::{Incarnation, SegmentId};
 use heronfs_replica::ReplicaInput;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::cluster::*;
 
 /// Makes `holder` attempt a drop with `required_count` witnesses, whatever its own view says.
-fn propose_drop(
+fn attempt_drop(
     cluster: &mut Cluster,
     segment_id: SegmentId,
     holder: usize,
@@ -21,12 +21,8 @@ fn propose_drop(
     let witnesses =
         holders.iter().map(|&index| (cluster.peers[index].info.contact, CHUNKS)).collect();
     let plan = DropPlan { chunks: CHUNKS, witnesses, required_count, is_move: false };
-    let message = ReplicaMessage {
-        incarnation: Incarnation(0),
-        body: ReplicaBody::ProposeDrop(segment_id, plan),
-        epochs: Vec::new(),
-    };
-    cluster.deliver(holder, ReplicaInput::Message(heronfs_proto::PeerId(0), message));
+    cluster
+        .run_turn(holder, |control, now, view| control.attempt_drop(now, view, segment_id, plan));
 }
 
 /// Stops the bitmap gossip, so that every view stays as it is and nothing is repaired.
@@ -54,7 +50,7 @@ fn concurrent_drops_of_one_surplus_copy_keep_six_copies() {
     cluster.message_filter =
         Box::new(|_, _, body| (!matches!(body, ReplicaBody::Update(_))).then_some(seconds(1)));
     for &holder in &holders {
-        propose_drop(&mut cluster, segment_id, holder, &holders, 6);
+        attempt_drop(&mut cluster, segment_id, holder, &holders, 6);
     }
     cluster.advance_time(seconds(100));
     assert!(cluster.list_holders(segment_id).len() >= 6);
@@ -73,7 +69,7 @@ fn late_replies_and_slow_unlinks_never_take_four_copies_below_three() {
         cluster.delete_duration = seconds(100);
         for _ in 0..100 {
             let holder = holders[cluster.rng.random_range(0..4)];
-            propose_drop(&mut cluster, segment_id, holder, &holders, 0);
+            attempt_drop(&mut cluster, segment_id, holder, &holders, 0);
             let pause = seconds(cluster.rng.random_range(0..12));
             cluster.advance_time(pause);
         }
@@ -88,7 +84,7 @@ fn late_replies_and_slow_unlinks_never_take_four_copies_below_three() {
 fn replies_older_than_the_witness_timeout_do_not_count() {
     let (mut cluster, segment_id, holders) = start_with_segment(2, 6, 6);
     freeze_gossip(&mut cluster, || seconds(6));
-    propose_drop(&mut cluster, segment_id, holders[0], &holders, 3);
+    attempt_drop(&mut cluster, segment_id, holders[0], &holders, 3);
     cluster.advance_time(seconds(60));
     assert_eq!(cluster.drop_count, 0);
     assert_eq!(
@@ -101,7 +97,7 @@ fn replies_older_than_the_witness_timeout_do_not_count() {
 fn corrupt_witness_prevents_a_drop() {
     let (mut cluster, segment_id, holders) = start_with_segment(3, 4, 4);
     cluster.peers[holders[1]].corrupt.insert(segment_id);
-    propose_drop(&mut cluster, segment_id, holders[0], &holders, 3);
+    attempt_drop(&mut cluster, segment_id, holders[0], &holders, 3);
     cluster.advance_time(seconds(60));
     assert_eq!(cluster.drop_count, 0);
 }
@@ -110,7 +106,7 @@ fn corrupt_witness_prevents_a_drop() {
 fn marked_chunk_is_neither_confirmed_nor_overwritten() {
     let (mut cluster, segment_id, holders) = start_with_segment(4, 6, 6);
     freeze_gossip(&mut cluster, || seconds(1));
-    propose_drop(&mut cluster, segment_id, holders[0], &holders, 3);
+    attempt_drop(&mut cluster, segment_id, holders[0], &holders, 3);
     let (control, view) = cluster.peers[holders[0]].process.as_mut().unwrap();
     assert_eq!(control.get_held_chunks(segment_id), 0);
     assert!(!control.begin_upload(
@@ -125,7 +121,7 @@ fn replies_to_a_mark_whose_chunks_were_lost_do_not_decide_a_later_mark() {
     let (mut cluster, segment_id, holders) = start_with_segment(5, 6, 6);
     let holder = holders[0];
     freeze_gossip(&mut cluster, || seconds(2));
-    propose_drop(&mut cluster, segment_id, holder, &holders, 3);
+    attempt_drop(&mut cluster, segment_id, holder, &holders, 3);
     for chunk_id in segment_id.list_chunks(CHUNKS) {
         cluster.deliver(holder, ReplicaInput::ChunkLost(chunk_id));
     }
@@ -139,7 +135,7 @@ fn replies_to_a_mark_whose_chunks_were_lost_do_not_decide_a_later_mark() {
     // No witness hears of the second mark.
     cluster.message_filter =
         Box::new(|_, _, body| matches!(body, ReplicaBody::Witness(_)).then_some(seconds(2)));
-    propose_drop(&mut cluster, segment_id, holder, &holders, 3);
+    attempt_drop(&mut cluster, segment_id, holder, &holders, 3);
     cluster.advance_time(seconds(20));
     cluster.assert_copy_count(segment_id, 6);
 }
@@ -168,5 +164,33 @@ fn surplus_is_dropped_although_one_holder_reaches_no_sixth_witness() {
         cluster.advance_time(seconds(600));
         cluster.assert_copy_count(segment_id, 6);
         assert_eq!(cluster.get_count_bounds(), (6, 6));
+    }
+}
+
+fn send_proposal(cluster: &mut Cluster, segment_id: SegmentId, sender: usize, holder: usize) {
+    let holders = cluster.list_holders(segment_id).into_iter();
+    let witnesses = holders.map(|index| (cluster.peers[index].info.contact, CHUNKS)).collect();
+    let plan = DropPlan { chunks: CHUNKS, witnesses, required_count: 3, is_move: true };
+    let (info, body) = (&cluster.peers[sender].info, ReplicaBody::ProposeDrop(segment_id, plan));
+    let message = ReplicaMessage { incarnation: info.incarnation, body, epochs: Vec::new() };
+    cluster.deliver(holder, ReplicaInput::Message(info.peer_id(), message));
+}
+
+#[test]
+fn guest_takes_a_proposal_only_from_a_subscriber_and_counts_the_witnesses_itself() {
+    for (member_count, is_subscriber, is_dropped) in
+        [(5, true, true), (4, true, false), (5, false, false)]
+    {
+        let (mut cluster, segment_id) = (Cluster::new(1, 100), create_segment_id(1));
+        let peers = cluster.list_by_distance(segment_id.ring_key());
+        let guest = peers[30];
+        for &index in peers[..member_count].iter().chain([&guest]) {
+            cluster.peers[index].disk.insert(segment_id, CHUNKS);
+        }
+        cluster.start_all();
+        freeze_gossip(&mut cluster, || Duration::ZERO);
+        send_proposal(&mut cluster, segment_id, peers[if is_subscriber { 0 } else { 99 }], guest);
+        cluster.advance_time(seconds(5));
+        assert_eq!(cluster.drop_count > 0, is_dropped, "{member_count} members, {is_subscriber}");
     }
 }

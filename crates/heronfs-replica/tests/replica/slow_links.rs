@@ -59,8 +59,9 @@ fn repair_over_a_slow_link_has_two_claimants_and_sends_the_data_less_than_twice(
 }
 
 /// Each claimant sees the other's requests at the source, and takes the source's link for the slow one.
+/// Their renewals count for 10 minutes.
 #[test]
-#[should_panic(expected = "no fast peer has taken over")]
+
 fn fast_peer_takes_over_a_last_copy_from_two_slow_claimants() {
     let (mut cluster, segment_id, _) = start_with_segment(1, 9, 1);
     cluster.peers.iter_mut().for_each(|peer| peer.is_disk_stalled = true);

@@ -1,0 +1,101 @@
+//! Chunks whose content may come from a peer that lies, and the source of the last wrong ones.
+//!
+//! A wrong chunk counts as a copy until it is compared with the index. A source can send one to a
+//! peer that pulls, and a forwarder can upload one with the capability of the writer.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use heronfs_proto::{BootTime, ChunkBitmap, ChunkId, PeerId, SegmentId};
+
+use crate::ReplicaControl;
+use crate::backoff::Deadline;
+use crate::table::SegmentIndex;
+
+/// An upload is compared with the index unless its writer confirms the content within this time.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(300);
+const REVIEW_INTERVAL: Duration = Duration::from_secs(30);
+/// The source of a wrong chunk is avoided for this long.
+const AVOIDANCE_DURATION: Duration = Duration::from_secs(300);
+
+#[derive(Debug, Default)]
+pub(crate) struct SuspectContent {
+    /// The uploaded chunks that no client has confirmed, and the time of the first.
+    uploads: BTreeMap<SegmentId, (ChunkBitmap, BootTime)>,
+    pub deadline: Deadline,
+    /// The pulled chunks that await a comparison, by the source that was asked first.
+    pulls: BTreeMap<SegmentId, BTreeMap<PeerId, ChunkBitmap>>,
+    avoided_source: Option<(PeerId, BootTime)>,
+}
+
+impl SuspectContent {
+    pub fn record_pull(&mut self, chunk_id: ChunkId, source_id: PeerId) {
+        let sources = self.pulls.entry(chunk_id.segment_id()).or_default();
+        sources.values_mut().for_each(|chunks| *chunks &= !chunk_id.bit());
+        *sources.entry(source_id).or_default() |= chunk_id.bit();
+    }
+
+    /// Avoids the source from which most of the `mismatches` of a segment were pulled.
+    pub fn record_mismatches(
+        &mut self,
+        now: BootTime,
+        segment_id: SegmentId,
+        mismatches: ChunkBitmap,
+    ) {
+        let sources = self.pulls.get(&segment_id).into_iter().flatten();
+        let counts =
+            sources.map(|(&source_id, chunks)| ((chunks & mismatches).count_ones(), source_id));
+        if let Some((1.., source_id)) = counts.max() {
+            self.avoided_source = Some((source_id, now + AVOIDANCE_DURATION));
+        }
+    }
+
+    pub fn remove_pulls(&mut self, segment_id: SegmentId) {
+        self.pulls.remove(&segment_id);
+    }
+
+    pub fn is_avoided(&self, now: BootTime, source_id: PeerId) -> bool {
+        self.avoided_source
+            .is_some_and(|(peer_id, end_time)| peer_id == source_id && now < end_time)
+    }
+
+    /// Records that a client expects the stored content of `chunks`.
+    pub fn confirm_uploads(&mut self, segment_id: SegmentId, chunks: ChunkBitmap) {
+        if let Some((unconfirmed, _)) = self.uploads.get_mut(&segment_id) {
+            *unconfirmed &= !chunks;
+            if *unconfirmed == 0 {
+                self.uploads.remove(&segment_id);
+            }
+        }
+    }
+}
+
+impl ReplicaControl {
+    /// Schedules the comparison of an uploaded chunk. It cannot wait if the writer's own upload has
+    /// ended, because repeated wrong uploads would keep the count above the repair threshold.
+    pub(crate) fn record_upload(&mut self, now: BootTime, index: SegmentIndex, chunk_id: ChunkId) {
+        let mut states = self.table[index].records.iter().map(|record| record.get_state());
+        if states.any(|state| state.held & chunk_id.bit() != 0 && !state.flags.is_filling) {
+            self.request_persistent_comparison(chunk_id.segment_id());
+            return self.checks.request_urgent_hashes(chunk_id.segment_id());
+        }
+        let content = &mut self.suspect_content;
+        content.uploads.entry(chunk_id.segment_id()).or_insert((0, now)).0 |= chunk_id.bit();
+        content.deadline.schedule(now + CONFIRMATION_TIMEOUT);
+    }
+
+    pub(crate) fn compare_unconfirmed_uploads(&mut self, now: BootTime) {
+        let content = &mut self.suspect_content;
+        let expired =
+            content.uploads.extract_if(.., |_, (_, time)| now - *time >= CONFIRMATION_TIMEOUT);
+        let segment_ids = Vec::from_iter(expired.map(|(segment_id, _)| segment_id));
+        if !content.uploads.is_empty() {
+            content.deadline.schedule(now + REVIEW_INTERVAL);
+        }
+        for segment_id in segment_ids {
+            if self.get_stored_chunks(segment_id) != 0 {
+                self.request_persistent_comparison(segment_id);
+            }
+        }
+    }
+}
