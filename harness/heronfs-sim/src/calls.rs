@@ -9,7 +9,7 @@ use heronfs_exchange::Reply;
 use heronfs_peer::{PeerInput, RequestToken};
 use heronfs_proto::control::{CallError, Request, Response, Target};
 use heronfs_proto::index::{IndexRequest, Query};
-use heronfs_proto::{ChunkId, Identity};
+use heronfs_proto::{ChunkId, Identity, PeerId};
 use heronfs_routing::CallId;
 use rand::RngExt;
 
@@ -26,8 +26,8 @@ pub(crate) type CallToken = u64;
 #[derive(Debug)]
 pub(crate) enum CallRequest {
     Control(Box<Request>),
-    /// Models the upload of a chunk to one holder.
-    Store(ChunkId),
+    /// Models the upload of a chunk to one holder, by a chain with this head.
+    Store(ChunkId, PeerId),
     Read(ReadRequest),
 }
 
@@ -116,6 +116,9 @@ impl Simulation {
         if let Some(call) = self.calls.pending.get_mut(&token) {
             call.callee = Some(host_id);
         }
+        if let Some(reply) = self.forge_reply(host_id, &request) {
+            return self.send_reply(host_id, token, reply);
+        }
         match request {
             CallRequest::Control(request) => {
                 let is_mutation =
@@ -134,7 +137,7 @@ impl Simulation {
                     PeerInput::Request(RequestToken(token), identity, *request),
                 );
             }
-            CallRequest::Store(chunk_id) => self.begin_upload(host_id, token, chunk_id),
+            CallRequest::Store(chunk_id, _) => self.begin_upload(host_id, token, chunk_id),
             CallRequest::Read(request) => self.handle_read_request(host_id, token, request),
         }
     }

@@ -9,7 +9,7 @@ use crate::content::select_chunks;
 use crate::{FileVersion, HostId, Simulation};
 
 /// The promised time in which every chunk returns to between 3 and 6 copies.
-const REPAIR_TIMEOUT: Duration = Duration::from_secs(15 * 60);
+pub(crate) const REPAIR_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 /// The counts have settled after this long without a pull or a drop.
 const QUIET_PERIOD: Duration = Duration::from_secs(30);
 

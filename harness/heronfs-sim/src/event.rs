@@ -56,6 +56,10 @@ pub(crate) enum LocalEvent {
     /// The disk monitor compares the inventory with the files, and tests a write.
     CheckDisk,
     PollRetirement,
+    /// The Byzantine peer sends its periodic messages.
+    ForgeMessages,
+    /// It has uploaded other content to this host.
+    ForgedUpload(ChunkId),
 }
 
 /// Events in order of time, and of insertion at equal times.

@@ -56,7 +56,8 @@ impl Simulation {
         self.hosts[host_id.0].disk.chunk_count
     }
 
-    /// Counts the distinct peers for whose host `get_chunks` includes `chunk_id`.
+    /// Counts the distinct peers for whose host `get_chunks` includes `chunk_id`. A Byzantine peer counts
+    /// once, whatever it has.
     fn count_peers(
         &self,
         chunk_id: ChunkId,
@@ -65,7 +66,9 @@ impl Simulation {
         let host_ids = self.segment_hosts.get(&chunk_id.segment_id()).into_iter().flatten();
         let holders =
             host_ids.filter(|&&id| get_chunks(id, &self.hosts[id.0].disk) & chunk_id.bit() != 0);
-        holders.map(|id| self.hosts[id.0].peer_id()).collect::<BTreeSet<_>>().len()
+        let peer_ids =
+            holders.filter(|&&id| !self.is_byzantine(id)).map(|id| self.hosts[id.0].peer_id());
+        BTreeSet::from_iter(peer_ids).len() + usize::from(self.byzantine_peer.is_some())
     }
 
     /// Returns whether an index that the peer on `host_id` may believe has declared the blob dead.

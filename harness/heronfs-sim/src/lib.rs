@@ -4,6 +4,7 @@
 //! procedures in virtual time, on models of the network and the disks. A seed determines the whole
 //! run. A violated invariant panics.
 
+mod byzantine;
 mod calls;
 pub mod campus;
 mod client;
@@ -29,6 +30,7 @@ mod roles;
 mod simulation;
 mod timeouts;
 
+pub use byzantine::Forgery;
 pub use client::{CachedFile, ClientIo, FileVersion, OperationHandle};
 pub use config::{NetworkConditions, PeerRole, PeerSettings, SimulationConfig};
 pub use disk::Backup;
@@ -36,8 +38,8 @@ pub use host::HostId;
 pub use lost_log_run::run_lost_log_seed;
 pub use peer::RetirementStart;
 pub use random_run::{
-    RunReport, run_seed, run_seed_with_large_peers, run_seed_with_packs, run_seed_with_roles,
-    run_seed_with_stripes,
+    RunReport, run_seed, run_seed_with_byzantine_peer, run_seed_with_large_peers,
+    run_seed_with_packs, run_seed_with_roles, run_seed_with_stripes,
 };
 pub use roles::IndexPeerLoad;
 pub use simulation::{Counters, Simulation};

@@ -9,8 +9,8 @@ use std::time::Duration;
 use clap::{Parser, Subcommand};
 use heronfs_check::figures::format_summary;
 use heronfs_sim::{
-    RunReport, campus, run_lost_log_seed, run_seed, run_seed_with_large_peers, run_seed_with_packs,
-    run_seed_with_roles, run_seed_with_stripes,
+    RunReport, campus, run_lost_log_seed, run_seed, run_seed_with_byzantine_peer,
+    run_seed_with_large_peers, run_seed_with_packs, run_seed_with_roles, run_seed_with_stripes,
 };
 use parking_lot::Mutex;
 use tracing_subscriber::EnvFilter;
@@ -48,6 +48,9 @@ struct Arguments {
     /// Give some of 22 to 90 peers several ring positions, and change their number.
     #[arg(long, conflicts_with_all = ["lost_log", "packs", "roles"])]
     large_peers: bool,
+    /// Add storage peers, of which one forges its statements, and damage only one other disk.
+    #[arg(long, conflicts_with_all = ["lost_log", "packs", "roles", "stripes", "large_peers"])]
+    byzantine: bool,
     /// Stop after this many violations.
     #[arg(long, default_value_t = 20)]
     max_violations: usize,
@@ -91,6 +94,7 @@ fn run_random_seeds(arguments: &Arguments) -> ExitCode {
     let run_seed = match (arguments.lost_log, arguments.packs) {
         (true, _) => run_lost_log_seed,
         (_, true) => run_seed_with_packs,
+        _ if arguments.byzantine => run_seed_with_byzantine_peer,
         _ if arguments.roles => run_seed_with_roles,
         _ if arguments.large_peers => run_seed_with_large_peers,
         _ if arguments.stripes => run_seed_with_stripes,

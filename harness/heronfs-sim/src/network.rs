@@ -230,6 +230,9 @@ impl Simulation {
         };
         match payload {
             Payload::Message { sender_id, message } => {
+                if self.is_byzantine(destination) {
+                    self.answer_with_forgery(source, &message);
+                }
                 self.handle_peer_input(destination, PeerInput::Message(sender_id, message));
             }
             Payload::Request { token, caller_id, request } => {

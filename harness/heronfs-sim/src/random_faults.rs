@@ -1,5 +1,5 @@
 //! Random faults, within what the cluster promises to tolerate: any number of peers may stop, but
-//! the disks of at most two lose or corrupt data.
+//! the disks of at most two lose or corrupt data. A Byzantine peer is one of those two.
 
 use std::time::Duration;
 
@@ -147,8 +147,10 @@ impl FaultInjector {
         is_mild: bool,
     ) -> Self {
         let (mut faults, mut peers) = (PEER_FAULTS.to_vec(), simulation.list_peers());
+        peers.retain(|&host_id| !simulation.is_byzantine(host_id));
         if is_mild {
-            peers = peers.sample(&mut simulation.random, 1).copied().collect();
+            let other_count = usize::from(simulation.byzantine_peer.is_none());
+            peers = peers.sample(&mut simulation.random, other_count).copied().collect();
             peers.extend(simulation.find_leader(groups[0]));
         } else {
             faults.extend(CLUSTER_FAULTS);
@@ -282,7 +284,8 @@ impl FaultInjector {
     /// Returns the index in `damaged_peers` of a peer whose disk may be damaged.
     fn choose_damaged_peer(&mut self, simulation: &mut Simulation) -> usize {
         let host_id = self.choose_peer(simulation);
-        if self.damaged_peers.len() < MAX_DAMAGED_PEER_COUNT {
+        let byzantine_count = usize::from(simulation.byzantine_peer.is_some());
+        if self.damaged_peers.len() + byzantine_count < MAX_DAMAGED_PEER_COUNT {
             self.damaged_peers.push((host_id, simulation.back_up_disk(host_id)));
         }
         let index = self.damaged_peers.iter().position(|(damaged_id, _)| *damaged_id == host_id);

@@ -20,7 +20,8 @@ use rand_chacha::ChaCha8Rng;
 use crate::random_faults::FaultInjector;
 use crate::timeouts::check_timeouts;
 use crate::{
-    CachedFile, ClientIo, Counters, FileVersion, HostId, PeerSettings, Simulation, SimulationConfig,
+    CachedFile, ClientIo, Counters, FileVersion, Forgery, HostId, PeerSettings, Simulation,
+    SimulationConfig,
 };
 
 /// In one of this many runs, faults affect only two of 9 or more peers, and no operation may fail.
@@ -70,6 +71,7 @@ pub struct RunReport {
     /// The time from the end of the faults until the index accepted a write.
     pub index_recovery_time: Duration,
     /// An upper bound on the time from the end of the faults until every chunk had 3 to 6 copies.
+    /// With a Byzantine peer, the longest time from a failure until every chunk had 2 honest holders.
     pub repair_time: Duration,
     /// The totals of the simulation.
     pub counters: Counters,
@@ -106,8 +108,15 @@ pub fn run_seed_with_stripes(seed: u64) -> RunReport {
     run_random_cluster(seed, Variant::Stripes)
 }
 
+/// Like [`run_seed_with_roles`], but one storage peer makes a random subset of the [`Forgery`] kinds, and
+/// only one other disk is damaged. Repair and reads are checked before that peer is revoked.
+pub fn run_seed_with_byzantine_peer(seed: u64) -> RunReport {
+    run_random_cluster(seed, Variant::Byzantine)
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Variant {
+    Byzantine,
     Plain,
     Packs,
     Roles,
@@ -116,7 +125,8 @@ enum Variant {
 }
 
 fn run_random_cluster(seed: u64, variant: Variant) -> RunReport {
-    let packs_files = variant == Variant::Packs;
+    let is_byzantine = variant == Variant::Byzantine;
+    let packs_files = variant == Variant::Packs || is_byzantine && seed % 5 == 4;
     let is_mild = seed % MILD_SEED_PERIOD == MILD_SEED_PERIOD - 1;
     let (mut simulation, demoted_ids) = start_cluster(seed, is_mild, variant);
     let volume: Name = "data".parse().expect("the name is valid");
@@ -126,6 +136,9 @@ fn run_random_cluster(seed: u64, variant: Variant) -> RunReport {
     let clients: Vec<_> = (0..CLIENT_COUNT).map(|_| simulation.add_client()).collect();
     let retention = create_files(&mut simulation, clients[0], paths.clone(), is_mild);
 
+    if is_byzantine {
+        compromise_last_peer(&mut simulation);
+    }
     let is_stopped = Rc::new(Cell::new(false));
     let workloads: Vec<_> = (clients.iter())
         .map(|&client| {
@@ -153,10 +166,16 @@ fn run_random_cluster(seed: u64, variant: Variant) -> RunReport {
 
     let (verifier, faults_ended_at) = (simulation.add_client(), simulation.now());
     let last_path = build_path(paths.len());
+    // A forged event makes a writer discard a chunk that too few peers have, so its commit is refused.
+    let may_fail_writes = simulation.has_forgery(Forgery::UploadEvents);
     let last_write = simulation.start_operation(verifier, async move |mut io| {
         io.timeout = INDEX_RECOVERY_TIMEOUT;
         let start = io.now();
-        io.put(&last_path, 1).await.map(|_| io.now() - start)
+        let result = match may_fail_writes {
+            true => io.mutate(&last_path.volume, Mutation::SetQuota(None)).await.map(drop),
+            false => io.put(&last_path, 1).await.map(drop),
+        };
+        result.map(|()| io.now() - start)
     });
     simulation.force_undecidable_recoveries(&root.volume);
     let index_recovery_time =
@@ -169,12 +188,16 @@ fn run_random_cluster(seed: u64, variant: Variant) -> RunReport {
     assert!(is_monotonic || error_count > 1, "one wrong clock has moved the time of commands");
     let failed_operation_count = results.iter().filter(|&&is_answered| !is_answered).count();
     assert!(
-        !is_mild || failed_operation_count == 0,
+        !is_mild || may_fail_writes || failed_operation_count == 0,
         "{failed_operation_count} operations failed, although at most two peers had faults"
     );
+    let byzantine_repair_time =
+        is_byzantine.then(|| check_byzantine_tolerance(&mut simulation, verifier, root.clone()));
+    let faults_ended_at = if is_byzantine { simulation.now() } else { faults_ended_at };
     let (files, repair_time) =
         check_convergence(&mut simulation, verifier, root.clone(), faults_ended_at);
-    check_reclaim(&mut simulation, &files, retention);
+    let repair_time = byzantine_repair_time.unwrap_or(repair_time);
+    check_reclaim(&mut simulation, &files, retention, is_byzantine);
     if variant == Variant::LargePeers {
         simulation.check_ring_settles(&files);
     }
@@ -201,7 +224,8 @@ fn run_random_cluster(seed: u64, variant: Variant) -> RunReport {
 /// Also returns the peers to demote.
 fn start_cluster(seed: u64, is_mild: bool, variant: Variant) -> (Simulation, Vec<HostId>) {
     let has_large_peers = variant == Variant::LargePeers;
-    let has_roles = variant == Variant::Roles || has_large_peers && seed % 3 == 1;
+    let has_roles =
+        matches!(variant, Variant::Roles | Variant::Byzantine) || has_large_peers && seed % 3 == 1;
     let mut random = ChaCha8Rng::seed_from_u64(!seed);
     let mut config = SimulationConfig::new(seed);
     config.parameters.target_copies = MAX_COPIES.min(random.random_range(MIN_COPIES..10));
@@ -230,8 +254,9 @@ fn start_cluster(seed: u64, is_mild: bool, variant: Variant) -> (Simulation, Vec
     let zone_count = random.random_range(1..5);
     let further_count =
         if has_roles { *[2, 10, 60].choose(&mut random).expect("there are counts") } else { 0 };
-    let is_migration =
-        peer_count >= TARGET_VOTER_COUNT && seed.is_multiple_of(MIGRATION_SEED_PERIOD);
+    let is_migration = variant != Variant::Byzantine
+        && peer_count >= TARGET_VOTER_COUNT
+        && seed.is_multiple_of(MIGRATION_SEED_PERIOD);
     if has_roles {
         simulation.config.index_peer_count = peer_count + usize::from(is_migration) * further_count;
     }
@@ -253,6 +278,33 @@ fn start_cluster(seed: u64, is_mild: bool, variant: Variant) -> (Simulation, Vec
     simulation.advance_time(Duration::from_secs(4));
     let demoted_ids = simulation.list_peers().into_iter().skip(peer_count).filter(|_| is_migration);
     (simulation, demoted_ids.collect())
+}
+
+fn compromise_last_peer(simulation: &mut Simulation) {
+    let host_id = *simulation.list_peers().last().expect("there are peers");
+    let share = simulation.random.random_range(0.15..0.9);
+    let mut forgeries = Forgery::ALL.to_vec();
+    forgeries.retain(|_| simulation.random.random_bool(share));
+    simulation.compromise_peer(host_id, &forgeries);
+}
+
+/// Checks that repair works beside the Byzantine peer, and that every file is readable after one
+/// more failure. Then revokes that peer, and returns the longest repair.
+fn check_byzantine_tolerance(
+    simulation: &mut Simulation,
+    client: HostId,
+    root: RemotePath,
+) -> Duration {
+    let files = list_final_files(simulation, client, &root);
+    let repair_time = simulation.check_repair_beside_byzantine_peer(&files);
+    let chunk_id = simulation.history.get_content(files[0].blob_id)[0];
+    simulation.destroy_copies_of_holder(&files, chunk_id);
+    simulation.run_operation(client, async move |mut io| {
+        io.timeout = INDEX_RECOVERY_TIMEOUT;
+        read_all_files(&io, &root).await.expect("every file is readable beside a Byzantine peer");
+    });
+    simulation.revoke_byzantine_peer();
+    repair_time
 }
 
 /// Returns the retention of the volume.
@@ -359,7 +411,13 @@ async fn run_random_operation(
 }
 
 /// Checks that dead blobs disappear, and that exactly those blobs die that no version retains.
-fn check_reclaim(simulation: &mut Simulation, files: &[FileVersion], retention: Duration) {
+/// If `has_forged_blobs`, peers may have pulled chunks of which the index knows nothing.
+fn check_reclaim(
+    simulation: &mut Simulation,
+    files: &[FileVersion],
+    retention: Duration,
+    has_forged_blobs: bool,
+) {
     simulation.wait_until(RECLAIM_TIMEOUT, |simulation| {
         simulation.list_unreclaimed_segments().is_empty()
     });
@@ -368,7 +426,10 @@ fn check_reclaim(simulation: &mut Simulation, files: &[FileVersion], retention: 
         let mut dead_ids = simulation.dead_blobs.keys();
         let lost_id = dead_ids.find(|blob_id| simulation.acknowledged_blobs.contains(blob_id));
         assert_eq!(lost_id, None, "a retained blob was declared dead");
-    } else if has_true_clocks && simulation.config.seed.is_multiple_of(LEAK_CHECK_SEED_PERIOD) {
+    } else if has_true_clocks
+        && !has_forged_blobs
+        && simulation.config.seed.is_multiple_of(LEAK_CHECK_SEED_PERIOD)
+    {
         let chunk_ids = files.iter().flat_map(|file| simulation.history.get_content(file.blob_id));
         let listed_ids = BTreeSet::from_iter(chunk_ids.map(|chunk_id| chunk_id.blob_id));
         let is_unlisted = |blob_id| !listed_ids.contains(&blob_id);
@@ -421,14 +482,12 @@ async fn read_all_files(io: &ClientIo, root: &RemotePath) -> Result<()> {
     Ok(())
 }
 
-/// Checks that the history is linearizable, that the copies settle and that every file is readable.
-/// Returns the files and the repair time, measured from `faults_ended_at`.
-fn check_convergence(
+/// Returns the files after the workload, checks the history, and has every peer scrub its disk.
+fn list_final_files(
     simulation: &mut Simulation,
     client: HostId,
-    root: RemotePath,
-    faults_ended_at: Duration,
-) -> (Vec<FileVersion>, Duration) {
+    root: &RemotePath,
+) -> Vec<FileVersion> {
     // A write whose outcome is unknown may still be on its way, and would replace a listed file.
     simulation.wait_for_stalled_packets();
     simulation.advance_time(REQUEST_HOLD_TIME);
@@ -438,6 +497,18 @@ fn check_convergence(
         listing.expect("a listing succeeds after the faults").into_iter().unzip();
     simulation.check_history();
     simulation.list_peers().into_iter().for_each(|host_id| simulation.scrub_disk(host_id));
+    files
+}
+
+/// Checks that the history is linearizable, that the copies settle and that every file is readable.
+/// Returns the files and the repair time, measured from `faults_ended_at`.
+fn check_convergence(
+    simulation: &mut Simulation,
+    client: HostId,
+    root: RemotePath,
+    faults_ended_at: Duration,
+) -> (Vec<FileVersion>, Duration) {
+    let files = list_final_files(simulation, client, &root);
     let repair_time = simulation.wait_for_settled_copies_since(&files, faults_ended_at);
     simulation.run_operation(client, async move |io| {
         read_all_files(&io, &root).await.expect("every file is readable after the repair");

@@ -10,6 +10,7 @@ use heronfs_proto::{BlobId, BootTime, ChunkBitmap, ChunkId, Contact, PeerId, Seg
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::byzantine::ByzantinePeer;
 use crate::calls::Calls;
 use crate::data_plane::{Catalog, DataPlane};
 use crate::event::{Event, EventQueue, LocalEvent};
@@ -63,6 +64,7 @@ pub struct Simulation {
     /// The links, the disks and the block servers.
     pub data_plane: DataPlane,
     pub(crate) calls: Calls,
+    pub(crate) byzantine_peer: Option<ByzantinePeer>,
     /// The hosts whose disks hold, or once held, a chunk of each segment.
     pub(crate) segment_hosts: BTreeMap<SegmentId, Vec<HostId>>,
     /// The blobs that any voter has declared dead, and when one first did.
@@ -96,6 +98,7 @@ impl Simulation {
             seeds: Vec::new(),
             network: Network::default(),
             calls: Calls::default(),
+            byzantine_peer: None,
             segment_hosts: BTreeMap::new(),
             dead_blobs: BTreeMap::new(),
             is_dataset_deleted: false,

@@ -59,7 +59,8 @@ impl ChunkUpload {
         let missing_count = usize::from(io.parameters.target_copies) - stored_count;
         let targets = self.transfer.candidates[self.tried_count..].iter().take(missing_count);
         let start_call = |&target: &Contact| {
-            (io.start_transfer(target.into(), CallRequest::Store(chunk_id)), target)
+            let head_id = self.transfer.candidates[self.tried_count].peer_id;
+            (io.start_transfer(target.into(), CallRequest::Store(chunk_id, head_id)), target)
         };
         (self.calls, self.deadline) =
             (targets.map(start_call).collect(), io.now() + ATTEMPT_TIMEOUT);

@@ -24,6 +24,7 @@ use retirement::POLL_TOKEN;
 pub use retirement::RetirementStart;
 use sessions::ReadConnection;
 pub(crate) use sessions::ReadRequest;
+use storage::FORGED_UPLOAD_TOKEN;
 pub(crate) use storage::{Verification, WriteOrigin};
 
 pub(crate) struct PeerProcess {
@@ -225,6 +226,10 @@ impl Simulation {
             LocalEvent::CheckCopies(token, copies) => self.check_copies(host_id, token, copies),
             LocalEvent::CheckDisk => self.check_disk(host_id),
             LocalEvent::PollRetirement => self.poll_retirement(host_id),
+            LocalEvent::ForgeMessages => self.send_forged_messages(),
+            LocalEvent::ForgedUpload(chunk_id) => {
+                self.begin_upload(host_id, FORGED_UPLOAD_TOKEN, chunk_id)
+            }
             LocalEvent::Reply(..) => unreachable!("the event loop completes calls"),
         }
     }
@@ -240,10 +245,16 @@ impl Simulation {
 
     fn drain_peer_outputs(&mut self, host_id: HostId) {
         self.hosts[host_id.0].last_event_at = self.now;
+        let is_byzantine = self.is_byzantine(host_id);
         while let Some(output) = self.get_process(host_id).core.poll_output() {
             tracing::trace!(?output);
             let disk = &mut self.hosts[host_id.0].disk;
             match output {
+                PeerOutput::Send(target, message) if is_byzantine => {
+                    if let Some(message) = self.replace_message(message) {
+                        self.send_message(host_id, target, message);
+                    }
+                }
                 PeerOutput::Send(target, message) => self.send_message(host_id, target, message),
                 PeerOutput::Reply(POLL_TOKEN, response) => {
                     if self.finish_retirement(host_id, &response) {

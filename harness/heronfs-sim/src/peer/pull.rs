@@ -13,7 +13,7 @@ use super::WriteOrigin;
 use crate::data_plane::{Transfer, TransferOutcome};
 use crate::event::LocalEvent;
 use crate::host::HostState;
-use crate::{HostId, Simulation};
+use crate::{Forgery, HostId, Simulation};
 
 /// The daemon gives a silent source up after this long.
 const SOURCE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -86,6 +86,9 @@ impl Simulation {
         {
             return self.schedule_next_attempt(host_id, chunk_id, source);
         }
+        if self.is_byzantine(source) {
+            return self.pull_from_byzantine_peer(host_id, chunk_id, contact, may_switch_source);
+        }
         let transfer = Transfer {
             priority: PullPriority::new(class, chunk_id),
             start_time: self.now,
@@ -97,6 +100,33 @@ impl Simulation {
         let pull = self.get_process(host_id).pulls.get_mut(&chunk_id).expect("it was found above");
         pull.transfer = Some((transfer, is_first_attempt.then_some(contact)));
         self.data_plane.begin_transfer(transfer);
+    }
+
+    /// It never sends the right content.
+    fn pull_from_byzantine_peer(
+        &mut self,
+        host_id: HostId,
+        chunk_id: ChunkId,
+        contact: Contact,
+        may_switch_source: bool,
+    ) {
+        let [is_served, is_stalled] =
+            [Forgery::PulledContent, Forgery::StalledPulls].map(|it| self.has_forgery(it));
+        let pulls = &mut self.get_process(host_id).pulls;
+        let pull = pulls.get_mut(&chunk_id).expect("the caller has found it");
+        let (number, class) = (pull.number, DiskClass::Replication(pull.class));
+        if is_served {
+            pulls.remove(&chunk_id);
+            let event = LocalEvent::Write(chunk_id, WriteOrigin::Pull { is_foreign: true });
+            self.submit_chunk_job(host_id, class, event);
+        } else if !is_stalled || may_switch_source {
+            pull.attempts.extend(is_stalled.then_some((contact, false)));
+            self.schedule_local(
+                self.now + SOURCE_TIMEOUT,
+                host_id,
+                LocalEvent::PullStep(chunk_id, number),
+            );
+        }
     }
 
     pub(super) fn finish_transfer(&mut self, transfer: Transfer, outcome: TransferOutcome) {

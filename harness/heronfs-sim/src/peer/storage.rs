@@ -20,6 +20,9 @@ use crate::{HostId, RetirementStart, Simulation};
 /// The daemon's witness confirms the chunks that it has started to read within this time.
 const VERIFY_TIME_LIMIT: Duration = Duration::from_secs(6);
 
+/// The token of an upload that has other content. No call has it, so the reply is discarded.
+pub(super) const FORGED_UPLOAD_TOKEN: CallToken = CallToken::MAX / 2;
+
 /// The re-hash of a witness, which reads one chunk at a time.
 #[derive(Debug)]
 pub(crate) struct Verification {
@@ -82,7 +85,10 @@ impl Simulation {
 
     pub(super) fn write_chunk(&mut self, host_id: HostId, chunk_id: ChunkId, origin: WriteOrigin) {
         let state = self.measure_host(host_id);
-        let is_foreign = matches!(origin, WriteOrigin::Pull { is_foreign: true });
+        let is_foreign = matches!(
+            origin,
+            WriteOrigin::Pull { is_foreign: true } | WriteOrigin::Upload(FORGED_UPLOAD_TOKEN)
+        );
         let stored = self.hosts[host_id.0].disk.get_segment(chunk_id.segment_id());
         // The store refuses other content under the ID of a chunk that it has.
         let other_content = if is_foreign { stored.held & !stored.foreign } else { stored.foreign };

@@ -55,7 +55,11 @@ pub fn get_first_chunk(file: FileVersion) -> ChunkId {
 impl Cluster {
     /// Starts a cluster whose volume retains no replaced version.
     pub fn start(seed: u64, peer_count: usize) -> Self {
-        let mut simulation = Simulation::new(SimulationConfig::new(seed));
+        Self::start_with_config(SimulationConfig::new(seed), peer_count)
+    }
+
+    pub fn start_with_config(config: SimulationConfig, peer_count: usize) -> Self {
+        let mut simulation = Simulation::new(config);
         simulation.start_new_peers(peer_count);
         simulation.advance_time(4 * SECOND);
         let client = simulation.add_client();

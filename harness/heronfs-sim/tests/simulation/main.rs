@@ -1,5 +1,6 @@
 //! Scenarios on the simulator: a sample of random runs, and executions that break simpler designs.
 
+mod byzantine;
 mod clients;
 mod counted_copies;
 mod fast_reads;
