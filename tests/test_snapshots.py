@@ -51,8 +51,8 @@ def test_snapshot_has_its_own_inodes_that_no_change_reaches(directory, snapshot)
 
 def test_snapshot_refuses_each_change_at_once(directory, snapshot):
     changes = [
-        lambda: open(snapshot / "file", "r+b"),
-        lambda: open(snapshot / "new", "wb"),
+        lambda: os.open(snapshot / "file", os.O_RDWR),
+        lambda: os.open(snapshot / "new", os.O_WRONLY | os.O_CREAT),
         lambda: os.truncate(snapshot / "file", 0),
         lambda: (snapshot / "file").chmod(0o600),
         lambda: (snapshot / "file").unlink(),
@@ -136,8 +136,8 @@ def test_protected_file_is_refused_through_the_mount_and_s3(cluster, s3, prefix,
     # Nothing is logged meanwhile, so the index does not know the time.
     wait_until(lambda: not os.access(raw / "movie", os.W_OK), "the protection")
     changes = [
-        lambda: open(raw / "movie", "ab"),
-        lambda: open(raw / "movie", "wb"),
+        lambda: os.open(raw / "movie", os.O_WRONLY | os.O_APPEND),
+        lambda: os.open(raw / "movie", os.O_WRONLY | os.O_TRUNC),
         lambda: os.truncate(raw / "movie", 0),
         lambda: (raw / "movie").chmod(0o600),
         lambda: (raw / "movie").unlink(),
