@@ -10,10 +10,12 @@ mod output;
 mod progress;
 mod remote_target;
 mod signals;
+mod spill;
 mod standard_streams;
 mod systemd;
 mod toml_file;
 mod transfer;
+mod tree;
 mod units;
 
 use std::env;
@@ -54,6 +56,9 @@ fn main() {
         .unwrap_or_else(|error| exit::exit_with_usage_error(&error));
     let result = Context::load(global_arguments).and_then(|context| {
         logging::install_logger(&context, command.is_daemon());
+        if let Some(directory) = &context.settings.cache_dir {
+            spill::set_directory(directory.clone());
+        }
         command.run(&context)
     });
     exit::exit_with_result(result)

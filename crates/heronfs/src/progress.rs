@@ -1,7 +1,8 @@
 //! A progress bar on standard error, shown only on a terminal.
 
 use std::io::{self, IsTerminal};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use heronfs_client::Client;
@@ -60,32 +61,48 @@ impl CountProgress {
 }
 
 /// Shows the bytes that a client has transferred, until it is dropped.
-pub struct TransferProgress(Option<(AbortOnDropHandle<()>, VisibleBar)>);
+pub struct TransferProgress {
+    bar: Option<(AbortOnDropHandle<()>, VisibleBar)>,
+    entry_count: Arc<AtomicU64>,
+}
 
 impl TransferProgress {
     /// Starts a bar, or a spinner if `total_bytes` is unknown.
     pub fn start(client: &Client, total_bytes: Option<u64>) -> Self {
         let template = if total_bytes.is_some() { BOUNDED_TEMPLATE } else { UNBOUNDED_TEMPLATE };
-        Self(VisibleBar::show(template).map(|bar| {
+        let entry_count = Arc::<AtomicU64>::default();
+        let bar = VisibleBar::show(template).map(|bar| {
             bar.0.set_length(total_bytes.unwrap_or(0));
-            (AbortOnDropHandle::new(tokio::spawn(refresh_bar(bar.0.clone(), client.clone()))), bar)
-        }))
+            let refresh = refresh_bar(bar.0.clone(), client.clone(), entry_count.clone());
+            (AbortOnDropHandle::new(tokio::spawn(refresh)), bar)
+        });
+        Self { bar, entry_count }
+    }
+
+    /// Counts one listed entry of a tree.
+    pub fn count_entry(&self) {
+        self.entry_count.fetch_add(1, Ordering::Relaxed);
     }
 
     /// Adds `bytes` to the total, as a tree's files are discovered.
     pub fn add_total_bytes(&self, bytes: u64) {
-        if let Some((_, VisibleBar(bar))) = &self.0 {
+        if let Some((_, VisibleBar(bar))) = &self.bar {
             bar.inc_length(bytes);
         }
     }
 }
 
-async fn refresh_bar(bar: ProgressBar, client: Client) {
+async fn refresh_bar(bar: ProgressBar, client: Client, entry_count: Arc<AtomicU64>) {
+    let start = client.get_progress();
     let mut interval = tokio::time::interval(REFRESH_INTERVAL);
     while !bar.is_finished() {
         interval.tick().await;
         let snapshot = client.get_progress();
-        bar.set_position(snapshot.uploaded_bytes.max(snapshot.downloaded_bytes));
-        bar.set_message(format!("{} peers", snapshot.peer_count));
+        let uploaded_bytes = snapshot.uploaded_bytes - start.uploaded_bytes;
+        bar.set_position(uploaded_bytes.max(snapshot.downloaded_bytes - start.downloaded_bytes));
+        bar.set_message(match entry_count.load(Ordering::Relaxed) {
+            0 => format!("{} peers", snapshot.peer_count),
+            count => format!("{count} entries  {} peers", snapshot.peer_count),
+        });
     }
 }

@@ -14,8 +14,8 @@ use crate::exit::UsageError;
 use crate::progress::TransferProgress;
 use crate::signals::run_until_stopped;
 use crate::transfer::{
-    Destination, LocalDirectory, copy_content, download_file, download_tree, follow_replacements,
-    get_parent,
+    Destination, Direction, LocalDirectory, TreeTransfer, copy_content, download_file,
+    follow_replacements, get_parent,
 };
 
 #[derive(Args)]
@@ -42,9 +42,8 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
     let _report = statistics.start_report(&client, context);
     let entry = client.stat_version(&remote, version).await?;
     if recursive && entry.is_directory() {
-        return run_until_stopped(download_tree(&client, &remote, &entry, &local))
-            .await?
-            .report(context);
+        let transfer = TreeTransfer::new(&client, Direction::Download, local, remote);
+        return run_until_stopped(transfer.run_to_end()).await?.report(context);
     }
     ensure!(!entry.is_directory(), UsageError(format!("{remote} is a directory; use get -r")));
     let is_directory = local.is_dir() || local.as_os_str().as_encoded_bytes().ends_with(b"/");

@@ -3,6 +3,8 @@
 mod bootstrap;
 mod cache;
 mod cat;
+mod check;
+mod checksum;
 mod cp;
 mod credential;
 mod dashboard;
@@ -35,6 +37,7 @@ mod scrub;
 mod snapshot;
 mod stat;
 mod status;
+mod sync;
 mod undelete;
 mod upgrade;
 mod versions;
@@ -81,6 +84,12 @@ pub enum Command {
     Put(put::Arguments),
     /// Download a file or a tree
     Get(get::Arguments),
+    /// Make a local tree and a remote one equal, by size and time, once or continuously
+    Sync(sync::Arguments),
+    /// Compare two trees by content; exits 1 if they differ
+    Check(sync::TreeArguments),
+    /// Print the BLAKE3 hashes of a file or a tree, for b3sum --check
+    Checksum(checksum::Arguments),
     /// Write a file to standard output
     Cat(cat::Arguments),
     /// List a directory
@@ -190,6 +199,9 @@ impl Command {
             Self::ManPages(arguments) => documentation::write_man_pages(arguments),
             Self::Put(arguments) => put::run(arguments, context).await,
             Self::Get(arguments) => get::run(arguments, context).await,
+            Self::Sync(arguments) => sync::run(arguments, context).await,
+            Self::Check(arguments) => check::run(arguments, context).await,
+            Self::Checksum(arguments) => checksum::run(arguments, context).await,
             Self::Cat(arguments) => cat::run(arguments, context).await,
             Self::Ls(arguments) => ls::run(arguments, context).await,
             Self::Stat(arguments) => stat::run(arguments, context).await,

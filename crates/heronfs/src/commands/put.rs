@@ -16,7 +16,7 @@ use crate::context::Context;
 use crate::exit::UsageError;
 use crate::progress::TransferProgress;
 use crate::remote_target::RemoteTarget;
-use crate::transfer::{store_command_output, upload_tree};
+use crate::transfer::{Direction, TreeTransfer, store_command_output};
 use crate::units::Size;
 
 #[derive(Args)]
@@ -59,7 +59,9 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
         arguments.recursive,
         UsageError(format!("{} is a directory; use put -r", local.display()))
     );
-    upload_tree(&context.connect().await?, local, &remote.path).await?.report(context)
+    let client = context.connect().await?;
+    let transfer = TreeTransfer::new(&client, Direction::Upload, local.to_owned(), remote.path);
+    transfer.run_to_end().await?.report(context)
 }
 
 fn parse_remote(text: &OsStr) -> Result<RemoteTarget, UsageError> {

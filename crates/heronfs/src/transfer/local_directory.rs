@@ -11,8 +11,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use rustix::fs::{
-    AtFlags, CWD, Mode, OFlags, fsync, linkat, mkdirat, openat, readlinkat, renameat, symlinkat,
-    unlinkat,
+    AtFlags, CWD, Mode, OFlags, fsync, linkat, mkdirat, openat, renameat, symlinkat, unlinkat,
 };
 use rustix::io::Errno;
 
@@ -64,11 +63,6 @@ impl LocalDirectory {
     pub fn open_file(&self, name: &OsStr) -> io::Result<File> {
         let flags = OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
         Ok(openat(&self.0, name, flags, Mode::empty())?.into())
-    }
-
-    /// Returns whether the entry `name` is a link whose text is `target`.
-    pub fn has_symlink(&self, name: &str, target: &str) -> bool {
-        readlinkat(&self.0, name, Vec::new()).is_ok_and(|text| text.as_bytes() == target.as_bytes())
     }
 
     /// Creates the link `name`, or replaces the file or link of that name.

@@ -1,6 +1,8 @@
 //! The totals of an operation on a tree, which continues after the failure of one entry.
 
+use std::collections::HashMap;
 use std::io;
+use std::time::{Duration, Instant};
 
 use futures::{Stream, StreamExt};
 use heronfs_client::{Error, ErrorKind};
@@ -9,7 +11,11 @@ use serde_json::{Value, json};
 
 use crate::context::Context;
 use crate::exit::print_error;
+use crate::output::OutputError;
 use crate::units::Size;
+
+const ERROR_REPEAT_INTERVAL: Duration = Duration::from_secs(600);
+const MAX_RECENT_ERRORS: usize = 4096;
 
 /// What happened to one entry of a tree.
 #[derive(Clone, Copy)]
@@ -20,6 +26,10 @@ pub enum ItemOutcome {
     Skipped,
     /// Directories are not counted.
     Directory,
+    /// A file or a link was removed from the destination.
+    Removed,
+    /// A file has changed since it was selected, so a later pass transfers it.
+    Deferred,
 }
 
 impl ItemOutcome {
@@ -32,10 +42,19 @@ impl ItemOutcome {
 /// The totals of a tree.
 #[derive(Default)]
 pub struct TransferSummary {
-    written_count: u64,
+    /// The number of files and links that were written.
+    pub written_count: u64,
     written_bytes: u64,
-    skipped_count: u64,
-    failed_count: u64,
+    /// The number of files and links that needed no write.
+    pub skipped_count: u64,
+    /// The number of files and links that were removed.
+    pub removed_count: u64,
+    /// The number of entries that are left for a later pass.
+    pub deferred_count: u64,
+    /// The number of entries that have failed.
+    pub failed_count: u64,
+    /// If set, an error is not printed again within [`ERROR_REPEAT_INTERVAL`].
+    recent_errors: Option<HashMap<String, Instant>>,
     /// The latest error. It is printed last, and selects the exit code.
     held_error: Option<anyhow::Error>,
 }
@@ -48,6 +67,31 @@ impl TransferSummary {
         let mut summary = Self::default();
         summary.add_all(results).await?;
         Ok(summary)
+    }
+
+    /// Prints the held error and then `error`, and clears the totals for the next run of a loop.
+    pub fn restart(&mut self, error: Option<anyhow::Error>) {
+        self.recent_errors.get_or_insert_default();
+        self.print_held_error();
+        self.held_error = error;
+        self.print_held_error();
+        let mut recent_errors = self.recent_errors.take().unwrap_or_default();
+        recent_errors.retain(|_, printed| printed.elapsed() < ERROR_REPEAT_INTERVAL);
+        *self = Self { recent_errors: Some(recent_errors), ..Self::default() };
+    }
+
+    fn print_held_error(&mut self) {
+        let Some(error) = self.held_error.take() else { return };
+        if let Some(recent_errors) = &mut self.recent_errors {
+            let text = format!("{error:#}");
+            if recent_errors.contains_key(&text) {
+                return;
+            }
+            if recent_errors.len() < MAX_RECENT_ERRORS {
+                recent_errors.insert(text, Instant::now());
+            }
+        }
+        print_error(&error);
     }
 
     /// Returns whether an entry has failed.
@@ -69,8 +113,10 @@ impl TransferSummary {
                 }
                 Ok(ItemOutcome::Skipped) => self.skipped_count += 1,
                 Ok(ItemOutcome::Directory) => {}
+                Ok(ItemOutcome::Removed) => self.removed_count += 1,
+                Ok(ItemOutcome::Deferred) => self.deferred_count += 1,
                 Err(error) => {
-                    self.held_error.take().inspect(print_error);
+                    self.print_held_error();
                     if is_fatal(&error) {
                         return Err(error);
                     }
@@ -88,8 +134,24 @@ impl TransferSummary {
     }
 
     /// Like [`Self::report`], but the JSON output also has the fields of `record`.
-    pub fn report_with_fields(self, context: &Context, mut record: Value) -> anyhow::Result<()> {
-        let Self { written_count, written_bytes, skipped_count, failed_count, held_error } = self;
+    pub fn report_with_fields(self, context: &Context, record: Value) -> anyhow::Result<()> {
+        self.print_totals(context, record, "")?;
+        self.into_result()
+    }
+
+    /// Fails if any entry did.
+    pub fn into_result(self) -> anyhow::Result<()> {
+        self.held_error.map_or(Ok(()), Err)
+    }
+
+    /// Prints the totals, with the fields of `record` as JSON, and followed by `suffix` as text.
+    pub fn print_totals(
+        &self,
+        context: &Context,
+        mut record: Value,
+        suffix: &str,
+    ) -> Result<(), OutputError> {
+        let Self { written_count, written_bytes, skipped_count, failed_count, .. } = *self;
         record["written_count"] = written_count.into();
         record["written_bytes"] = written_bytes.into();
         record["skipped_count"] = skipped_count.into();
@@ -97,11 +159,10 @@ impl TransferSummary {
         context.print_record(
             &record,
             format_args!(
-                "{written_count} files written ({}), {skipped_count} skipped, {failed_count} failed",
+                "{written_count} files written ({}), {skipped_count} skipped, {failed_count} failed{suffix}",
                 Size(written_bytes)
             ),
-        )?;
-        held_error.map_or(Ok(()), Err)
+        )
     }
 }
 
@@ -124,12 +185,18 @@ pub async fn isolate_unavailable_file<T>(
 }
 
 fn is_fatal(error: &anyhow::Error) -> bool {
-    if error.is::<UnavailableFile>() {
+    let is_protected =
+        matches!(error.downcast_ref(), Some(Error::Index(it)) if it.get_restriction().is_some());
+    if is_protected || error.is::<UnavailableFile>() {
         return false;
     }
     use ErrorKind::{NoSpace, OutcomeUnknown, PermissionDenied, QuotaExceeded, Unavailable};
     let kind = error.downcast_ref().map(Error::kind);
     let local_kind = error.downcast_ref().map(io::Error::kind);
-    matches!(kind, Some(Unavailable | NoSpace | OutcomeUnknown | PermissionDenied | QuotaExceeded))
+    error.is::<OutputError>()
+        || matches!(
+            kind,
+            Some(Unavailable | NoSpace | OutcomeUnknown | PermissionDenied | QuotaExceeded)
+        )
         || matches!(local_kind, Some(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded))
 }

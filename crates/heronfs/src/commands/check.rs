@@ -1,0 +1,88 @@
+//! `heronfs check`
+
+use anyhow::{Context as _, ensure};
+use futures::StreamExt;
+use heronfs_client::Client;
+use serde_json::json;
+
+use super::sync::TreeArguments;
+use crate::context::Context;
+use crate::exit::UsageError;
+use crate::output::escape_text;
+use crate::transfer::{
+    ItemOutcome, TransferSummary, compute_concurrency, isolate_unavailable_file,
+};
+use crate::tree::{
+    Location, Pair, REMOTE_PREFIX, Root, WalkOptions, compare_content, stream_pairs,
+};
+
+/// Returns the name of the difference of `pair`, if it has one.
+async fn find_difference(
+    client: &Client,
+    roots: [&Root; 2],
+    pair: &Pair,
+) -> anyhow::Result<Option<&'static str>> {
+    let (Some(source), Some(destination)) = (&pair.source, &pair.destination) else {
+        return Ok(Some(if pair.source.is_some() { "missing" } else { "extra" }));
+    };
+    match compare_content(client, roots, &pair.key, [source, destination]).await {
+        Ok(is_equal) => Ok((!is_equal).then_some("differs")),
+        Err(error) => {
+            let probe = async {
+                for root in roots {
+                    if let Root::Remote(path, _) = root {
+                        client.stat(path).await?;
+                    }
+                }
+                Ok(())
+            };
+            let error = isolate_unavailable_file(error, probe).await;
+            Err(error).with_context(|| format!("cannot compare {}", pair.key))
+        }
+    }
+}
+
+pub async fn run(arguments: TreeArguments, context: &Context) -> anyhow::Result<()> {
+    let TreeArguments { source, destination, exclude } = arguments;
+    ensure!(
+        [&source, &destination].iter().any(|it| matches!(it, Location::Remote(_))),
+        UsageError(format!("SOURCE or DESTINATION must be remote, as {REMOTE_PREFIX}/VOLUME/path"))
+    );
+    let client = &context.connect().await?;
+    client.expect_single_pass();
+    let roots = [&source.open_tree(client).await?, &destination.open_tree(client).await?];
+    let options = WalkOptions { excluded: exclude.into(), includes_extra_entries: true };
+    let (pairs, walk) = stream_pairs(client, roots[0].clone(), Some(roots[1].clone()), options);
+    let differences = pairs.map(async |pair| {
+        let pair = pair?;
+        anyhow::Ok((find_difference(client, roots, &pair).await?, pair.key))
+    });
+    let (mut output, mut difference_count) = (context.open_output(), 0u64);
+    let outcomes = differences.buffered(compute_concurrency()).map(|result| match result? {
+        (None, key) if !key.is_directory() => Ok(ItemOutcome::Skipped),
+        (None, _) => Ok(ItemOutcome::Directory),
+        (Some(difference), key) => {
+            difference_count += 1;
+            let record = json!({"difference": difference, "path": key.to_string()});
+            output.write_record(&record, escape_text(&format!("{difference:7} {key}")))?;
+            Ok(ItemOutcome::Directory)
+        }
+    });
+    let summary = TransferSummary::collect(outcomes).await?;
+    walk.await??;
+    let TransferSummary { skipped_count: identical_count, failed_count, .. } = summary;
+    output.write_record(
+        &json!({
+            "identical_count": identical_count,
+            "difference_count": difference_count,
+            "failed_count": failed_count,
+        }),
+        format_args!(
+            "{identical_count} identical files, {difference_count} differences, {failed_count} failed"
+        ),
+    )?;
+    output.finish()?;
+    summary.into_result()?;
+    ensure!(difference_count == 0, "{destination} differs from {source}");
+    Ok(())
+}
