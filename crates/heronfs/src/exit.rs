@@ -6,6 +6,7 @@ use clap::error::ErrorKind;
 use heronfs_net::CredentialError;
 use heronfs_peer::PeerError;
 use heronfs_proto::path::RemotePath;
+use serde::{Deserialize, Serialize};
 
 use crate::output::{OutputError, escape_text, print_message};
 
@@ -59,7 +60,7 @@ pub struct CommandFailure {
 }
 
 /// An entry of an earlier tree cannot be restored. The fields are its path and the cause.
-#[derive(Debug, thiserror::Error)]
+#[derive(Debug, Serialize, Deserialize, thiserror::Error)]
 pub enum RestoreError {
     /// The index lacks a part of its earlier state.
     #[error("cannot restore {0}: {1}")]

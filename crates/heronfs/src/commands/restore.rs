@@ -76,11 +76,10 @@ async fn restore_time(
 ) -> anyhow::Result<()> {
     let Arguments { remote, recursive, delete, dry_run, .. } = arguments;
     let tree = PastTree::load(client, remote, time).await?;
-    let (mut gaps, time_text) = (tree.list_gaps(remote), format_exact_time(time));
-    let mut attribute_gaps = tree.list_attribute_gaps(remote);
+    let time_text = format_exact_time(time);
     if tree.entries.is_empty() {
         let error = build_not_retained_error(remote, format!("nothing was there at {time_text}"));
-        return Err(gaps.pop().unwrap_or(error));
+        return Err(tree.list_gaps(remote).last().unwrap_or(error).into());
     }
     if !recursive {
         let file = tree.entries.get(&remote.path).filter(|entry| !entry.is_directory());
@@ -90,9 +89,8 @@ async fn restore_time(
         if !dry_run {
             let copy = copy_version(client, file.version, remote, Condition::Always).await?;
             context.print_entry(remote, &copy)?;
-            return attribute_gaps.pop().map_or(Ok(()), Err);
+            return tree.list_attribute_gaps(remote).last().map_or(Ok(()), |gap| Err(gap.into()));
         }
-        gaps.clear();
     }
     let has_renames = client.has_feature_level(FeatureLevel::LEVEL_3).await?;
     if !has_renames {
@@ -109,8 +107,9 @@ async fn restore_time(
     }
     let policy = if *delete && is_complete { Policy::Mirror } else { Policy::Replace };
     let mut plan = Plan::new(remote, time, &tree.entries, &tree.current, policy);
-    plan.errors.append(&mut attribute_gaps);
-    plan.errors.append(&mut gaps);
+    plan.errors.extend(tree.list_attribute_gaps(remote));
+    plan.errors.extend(tree.list_gaps(remote).filter(|_| *recursive));
+    drop(tree);
     if !context.is_json {
         let verb = if *dry_run { "Would restore" } else { "Restoring" };
         context.print_record(&(), escape_text(&format!("{verb} {remote} as of {time_text}")))?;

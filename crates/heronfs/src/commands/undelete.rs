@@ -6,18 +6,20 @@ use anyhow::bail;
 use clap::Args;
 use futures::TryStreamExt;
 use heronfs_client::{Client, Error};
-use heronfs_proto::index::{Condition, Entry, RetiredEntry, RetirementCause, UnixTime};
+use heronfs_proto::index::{Condition, RetiredEntry, RetirementCause, UnixTime};
 use heronfs_proto::path::RemotePath;
 
 use crate::context::Context;
-use crate::exit::UsageError;
+use crate::exit::{RestoreError, UsageError};
 use crate::history::{
-    AmbiguousRemoval, PastTree, Plan, Policy, TimeArgument, Tree, build_incomplete_error,
-    build_not_retained_error, copy_version, find_entries, find_sequence_start, format_exact_time,
-    get_time_before, is_within_pause, list_databases, merge_markers, quote_path,
-    require_no_later_journal, select_last_removal, take_finished_journals, take_stale_journals,
+    AmbiguousRemoval, Indexes, PastTree, Plan, Policy, Removals, TimeArgument, Tree,
+    build_incomplete_error, build_not_retained_error, copy_version, find_entries,
+    find_finished_journals, find_sequence_start, find_stale_journals, find_tree_entries,
+    format_exact_time, get_time_before, is_within_pause, list_databases, merge_markers, quote_path,
+    require_no_later_journal, select_last_removal,
 };
 use crate::output::{escape_text, print_message};
+use crate::spill::{SpillList, SpillMap};
 use crate::units::TimeSpan;
 
 /// Of more candidates for `--at`, the first and the last half are printed.
@@ -49,26 +51,27 @@ struct Selection {
     /// The last instant before their removal.
     time: UnixTime,
     /// Why the entries may be incomplete.
-    gaps: Vec<anyhow::Error>,
+    gaps: SpillList<RestoreError>,
 }
 
 pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
     let Arguments { remote, recursive, at, within, dry_run } = &arguments;
     let client = &context.connect().await?;
-    let Selection { entries, current, time, mut gaps } = match at {
+    let Selection { entries, current, time, gaps } = match at {
         Some(at) => {
             let time = at.resolve_time(client, &remote.volume).await?;
             let tree = PastTree::load(client, remote, time).await?;
-            if !recursive && !tree.entries.get(&remote.path).is_some_and(Entry::is_directory) {
+            if !recursive && !tree.entries.get(&remote.path).is_some_and(|it| it.is_directory()) {
                 tree.require_known_path(remote)?;
             }
-            let gaps = tree.list_gaps(remote);
+            let gaps = tree.list_gaps(remote).collect();
             Selection { entries: tree.entries, current: tree.current, time, gaps }
         }
         None => select_removals(client, remote, *recursive, *within).await?,
     };
     if entries.is_empty() {
-        return Err(gaps.pop().unwrap_or(build_not_retained_error(remote, "no retained version")));
+        let error = build_not_retained_error(remote, "no retained version");
+        return Err(gaps.iter().last().unwrap_or(error).into());
     }
     if !recursive {
         let file = entries.get(&remote.path).filter(|entry| !entry.is_directory());
@@ -80,7 +83,6 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
             let copy = copy_version(client, file.version, remote, Condition::Absent).await?;
             return context.print_entry(remote, &copy);
         }
-        gaps.clear();
     }
     if !context.is_json {
         let (verb, time) =
@@ -89,7 +91,8 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
         context.print_record(&(), escape_text(&text))?;
     }
     let mut plan = Plan::new(remote, time, &entries, &current, Policy::Keep);
-    plan.errors.append(&mut gaps);
+    plan.errors.extend(gaps.iter().filter(|_| *recursive));
+    drop((entries, current));
     if *dry_run {
         plan.print_changes(context, false)
     } else {
@@ -102,14 +105,17 @@ async fn list_removals(
     client: &Client,
     remote: &RemotePath,
     is_recursive: bool,
-) -> Result<Vec<RetiredEntry>, Error> {
-    let mut removals: Vec<_> = client.list_retired_entries(remote).try_collect().await?;
-    removals.retain(|RetiredEntry { entry, retirement, .. }| {
-        retirement.cause != RetirementCause::Replacement
+) -> Result<Removals, Error> {
+    let (mut listing, mut removals) = (client.list_retired_entries(remote), SpillMap::default());
+    while let Some(removal) = listing.try_next().await? {
+        let RetiredEntry { entry, retirement, .. } = &removal;
+        if retirement.cause != RetirementCause::Replacement
             && (is_recursive || retirement.path == remote.path && !entry.is_directory())
-    });
-    removals.sort_by_key(RetiredEntry::get_order);
-    Ok(removals)
+        {
+            removals.insert(&(removal.get_order(), removals.len()), &removal);
+        }
+    }
+    Ok(removals.into_items().map(|(_, removal)| removal).collect())
 }
 
 /// Selects the removals `within` a period, or else the last one.
@@ -126,49 +132,63 @@ async fn select_removals(
         None => None,
     };
     let mut removals = list_removals(client, remote, is_recursive).await?;
-    let last_sequence = removals.get(find_sequence_start(&removals)).map(get_time_before);
-    let database_paths = if is_recursive { list_databases(&removals) } else { [].into() };
-    let databases = find_entries(client, remote, database_paths).await?;
-    let mut journals = take_finished_journals(&mut removals, &databases);
-    let mut selected = match since {
+    let database_paths = if is_recursive { list_databases(&removals) } else { Default::default() };
+    let databases = find_entries(client, remote, database_paths.iter().map(|it| it.0)).await?;
+    let (mut journals, mut last_sequence) = (Removals::default(), None);
+    if !database_paths.is_empty() {
+        let start = removals.get(find_sequence_start(&removals, removals.len()));
+        last_sequence = start.as_ref().map(get_time_before);
+        let is_finished = find_finished_journals(&removals, &database_paths, &databases);
+        journals.extend(removals.iter().filter(&is_finished));
+        removals = removals.iter().filter(|it| !is_finished(it)).collect();
+    }
+    let latest = removals.iter_before(removals.len());
+    let indexes = match since {
         Some(since) => {
-            let count = removals.iter().rev().take_while(|it| it.retirement.time >= since).count();
-            removals[removals.len() - count..].to_vec()
+            Indexes::from_keys(latest.take_while(|it| it.1.retirement.time >= since).map(|it| it.0))
         }
         None if is_recursive => select_sequence(client, remote, &removals).await?,
-        None => Vec::from_iter(removals.last().cloned()),
+        None => Indexes::from_keys(latest.take(1).map(|it| it.0)),
     };
-    let time = since.or(selected.first().map(get_time_before));
+    let list_selected = || removals.iter_selected(&indexes).map(|(_, removal)| removal);
+    let time = since.or(list_selected().next().as_ref().map(get_time_before));
     // Older journals would not have been selected.
     let start = last_sequence.into_iter().chain(time).min();
-    journals.retain(|journal| Some(journal.retirement.time) > start);
-    journals.extend(take_stale_journals(&mut selected, &removals, &databases));
-    let journals = journals.iter().map(|it| (&it.retirement.path, get_time_before(it)));
-    for (path, time) in BTreeMap::from_iter(journals) {
-        print_omitted_journal(&remote.with_path(path.clone()), time);
+    let journals = journals.iter().filter(|journal| Some(journal.retirement.time) > start);
+    let mut journals = SpillMap::from_iter(journals.map(|it| (it.retirement.path.clone(), it)));
+    let is_stale = find_stale_journals(list_selected(), &removals, &database_paths, &databases);
+    let (mut entries, mut selected_markers) = (Tree::default(), Tree::default());
+    for removal in list_selected() {
+        let RetiredEntry { entry, retirement, .. } = &removal;
+        if is_recursive && is_stale(&removal) {
+            journals.insert(&retirement.path, &removal);
+        } else {
+            let tree = if retirement.is_marker { &mut selected_markers } else { &mut entries };
+            tree.insert(&retirement.path, entry);
+        }
+    }
+    for (path, journal) in journals.into_items() {
+        print_omitted_journal(&remote.with_path(path), get_time_before(&journal));
     }
     let time = time.unwrap_or_default();
-    let (markers, selected): (Vec<_>, _) =
-        selected.into_iter().partition(|it| it.retirement.is_marker);
-    let mut entries =
-        Tree::from_iter(selected.into_iter().map(|it| (it.retirement.path, it.entry)));
     // A directory also gets a marker that was deleted just before it, as an S3 client does first.
     let is_selected =
         |removal| since.map_or(is_within_pause(removal, time), |since| removal > since);
-    let preceding = removals.into_iter().filter(|RetiredEntry { retirement, .. }| {
+    let preceding = removals.iter().filter(|RetiredEntry { retirement, .. }| {
         retirement.is_marker
             && is_selected(retirement.time)
             && entries.contains_key(&retirement.path)
     });
-    let markers = preceding.chain(markers).map(|it| (it.retirement.path, it.entry)).collect();
+    let markers = preceding.map(|it| (it.retirement.path, it.entry));
+    let markers = markers.chain(selected_markers.into_items()).collect();
     merge_markers(&mut entries, markers, is_selected);
-    let mut current = find_entries(client, remote, entries.keys().cloned()).await?;
-    current.extend(databases);
+    let mut current = find_tree_entries(client, remote, &entries).await?;
+    current.extend(databases.iter());
     // `--within` asks for whatever is retained.
     let discarded_until = client.get_volume_info(&remote.volume).await?.discarded_until;
     let gap = discarded_until
         .filter(|&until| since.is_none() && !entries.is_empty() && is_within_pause(until, time));
-    let gaps = Vec::from_iter(gap.map(|until| build_incomplete_error(remote, until)));
+    let gaps = SpillList::from_iter(gap.map(|until| build_incomplete_error(remote, until)));
     Ok(Selection { entries, current, time, gaps })
 }
 
@@ -176,14 +196,14 @@ async fn select_removals(
 async fn select_sequence(
     client: &Client,
     remote: &RemotePath,
-    removals: &[RetiredEntry],
-) -> anyhow::Result<Vec<RetiredEntry>> {
+    removals: &Removals,
+) -> anyhow::Result<Indexes> {
     // Only the renames between an interrupted `rm -r` and its repeat matter.
-    let last_commands = removals.iter().filter_map(|it| Some((it.retirement.command_id?, it)));
     let mut commands = BTreeMap::new();
-    let interrupted = last_commands.filter_map(|(command_id, removal)| {
-        let first = commands.entry(removal.retirement.cause).or_insert((command_id, removal));
-        (first.0 != command_id).then_some(get_time_before(first.1))
+    let interrupted = removals.iter().filter_map(|removal| {
+        let (command_id, cause) = (removal.retirement.command_id?, removal.retirement.cause);
+        let first = commands.entry(cause).or_insert((command_id, get_time_before(&removal)));
+        (first.0 != command_id).then_some(first.1)
     });
     let renames = match interrupted.min() {
         Some(time) => client.list_renames(&remote.volume, time).await?,
@@ -191,15 +211,16 @@ async fn select_sequence(
     };
     let indexes =
         select_last_removal(removals, &renames).map_err(|it| report_ambiguity(remote, it))?;
-    let earlier = &removals[..indexes.first().copied().unwrap_or(0)];
-    if let Some(first) = earlier.get(find_sequence_start(earlier)) {
+    let end = indexes.iter().next().map_or(0, |(index, ())| index);
+    let start = find_sequence_start(removals, end);
+    if let Some(first) = removals.get(start).filter(|_| start < end) {
         print_message(format_args!(
             "{} earlier removals are not undone; the state before them is --at {}",
-            earlier.len() - find_sequence_start(earlier),
-            format_exact_time(get_time_before(first))
+            end - start,
+            format_exact_time(get_time_before(&first))
         ));
     }
-    Ok(indexes.into_iter().map(|index| removals[index].clone()).collect())
+    Ok(indexes)
 }
 
 fn report_ambiguity(

@@ -3,14 +3,13 @@
 //! Only the names identify them: the commits and removals of a transaction that `rm -r` follows at
 //! once have the same order and timing as those of `cp -r` and `rm -r`.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use heronfs_client::{Client, has_same_content};
 use heronfs_proto::index::{Entry, RetiredEntry, RetirementCause, UnixTime};
 use heronfs_proto::path::{RemotePath, VolumePath};
 
-use super::{Tree, find_entries, quote_path};
+use super::{Removals, Tree, find_entries, quote_path};
 use crate::exit::RestoreError;
+use crate::spill::{SpillMap, SpillSet};
 
 /// SQLite appends these to the name of a database.
 const JOURNAL_SUFFIXES: [&str; 3] = ["-journal", WAL_SUFFIX, "-shm"];
@@ -31,7 +30,7 @@ pub async fn require_no_later_journal(
 ) -> anyhow::Result<()> {
     let paths = JOURNAL_SUFFIXES.map(|suffix| format!("{}{suffix}", database.path.as_str()));
     let paths = paths.iter().filter_map(|path| path.parse().ok());
-    let mut journals = find_entries(client, database, paths).await?.into_iter();
+    let mut journals = find_entries(client, database, paths).await?.into_items();
     let Some((path, _)) = journals.find(|(_, it)| it.is_file() && it.size > 0 && it.created > time)
     else {
         return Ok(());
@@ -49,14 +48,18 @@ fn get_removed_database_path(journal: &RetiredEntry) -> Option<VolumePath> {
 }
 
 /// Returns the paths of the databases of the journals among `removals`.
-pub fn list_databases(removals: &[RetiredEntry]) -> BTreeSet<VolumePath> {
-    removals.iter().filter_map(get_removed_database_path).collect()
+pub fn list_databases(removals: &Removals) -> SpillSet<VolumePath> {
+    SpillSet::from_keys(removals.iter().filter_map(|it| get_removed_database_path(&it)))
 }
 
-/// Returns the last of `removals` at each path of a file.
-fn map_files(removals: &[RetiredEntry]) -> BTreeMap<&VolumePath, &RetiredEntry> {
-    let files = removals.iter().filter(|removal| removal.entry.is_file());
-    files.map(|removal| (&removal.retirement.path, removal)).collect()
+/// Returns the last of `removals` at each of the `databases` that was a file.
+fn map_databases(
+    removals: impl Iterator<Item = RetiredEntry>,
+    databases: &SpillSet<VolumePath>,
+) -> SpillMap<VolumePath, RetiredEntry> {
+    let files =
+        removals.filter(|it| it.entry.is_file() && databases.contains_key(&it.retirement.path));
+    files.map(|removal| (removal.retirement.path.clone(), removal)).collect()
 }
 
 /// Returns whether SQLite had finished with `journal` before `database` was removed.
@@ -89,45 +92,43 @@ fn is_stale(
     !current.is_none_or(is_restored) || is_finished(journal, database)
 }
 
-fn take_marked(removals: &mut Vec<RetiredEntry>, marks: Vec<bool>) -> Vec<RetiredEntry> {
-    let mut marks = marks.into_iter();
-    removals.extract_if(.., |_| marks.next() == Some(true)).collect()
-}
-
-/// Takes the journals that SQLite itself has removed from `removals`, which are sorted by their
-/// order. Those of a running program would otherwise be the last removal in its directory.
-pub fn take_finished_journals(
-    removals: &mut Vec<RetiredEntry>,
-    current: &Tree,
-) -> Vec<RetiredEntry> {
-    let files = map_files(removals);
-    let marks = Vec::from_iter(removals.iter().map(|journal| {
+/// Returns a test for the journals among `removals` that SQLite itself has removed. Those of a
+/// running program would otherwise be the last removal in its directory.
+pub fn find_finished_journals<'a>(
+    removals: &Removals,
+    databases: &SpillSet<VolumePath>,
+    current: &'a Tree,
+) -> impl Fn(&RetiredEntry) -> bool + use<'a> {
+    let files = map_databases(removals.iter(), databases);
+    move |journal| {
         journal.retirement.cause == RetirementCause::Removal
             && get_removed_database_path(journal).is_some_and(|path| {
-                is_stale(journal, files.get(&path).copied(), current.get(&path))
+                is_stale(journal, files.get(&path).as_ref(), current.get(&path).as_ref())
             })
-    }));
-    take_marked(removals, marks)
+    }
 }
 
-/// Takes the journals from `selected`, a part of `removals`, that belong to another database than
-/// the one beside which they would be restored.
-pub fn take_stale_journals(
-    selected: &mut Vec<RetiredEntry>,
-    removals: &[RetiredEntry],
+/// Returns a test for the journals among `selected`, a part of `removals`, that belong to another
+/// database than the one beside which they would be restored.
+pub fn find_stale_journals(
+    selected: impl Iterator<Item = RetiredEntry>,
+    removals: &Removals,
+    databases: &SpillSet<VolumePath>,
     current: &Tree,
-) -> Vec<RetiredEntry> {
-    let (selected_files, last_files) = (map_files(selected), map_files(removals));
-    let marks = Vec::from_iter(selected.iter().map(|journal| {
+) -> impl Fn(&RetiredEntry) -> bool {
+    let (selected_files, last_files) = match databases.is_empty() {
+        true => Default::default(),
+        false => (map_databases(selected, databases), map_databases(removals.iter(), databases)),
+    };
+    move |journal| {
         let Some(path) = get_removed_database_path(journal) else { return false };
-        let last = last_files.get(&path).copied();
-        let database = selected_files.get(&path).copied().or(last);
+        let last = last_files.get(&path);
+        let database = selected_files.get(&path).or(last.clone());
         // A job can create a second database while `rm -r` runs. The first one is restored.
-        let is_of_successor = database.zip(last).is_some_and(|(database, last)| {
+        let is_of_successor = database.as_ref().zip(last).is_some_and(|(database, last)| {
             database.entry.version != last.entry.version
                 && journal.entry.created > database.retirement.time
         });
-        is_of_successor || is_stale(journal, database, current.get(&path))
-    }));
-    take_marked(selected, marks)
+        is_of_successor || is_stale(journal, database.as_ref(), current.get(&path).as_ref())
+    }
 }

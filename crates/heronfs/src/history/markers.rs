@@ -9,19 +9,22 @@ use super::Tree;
 /// At feature level 2, the delete of a marker left only its time and its metadata in an implicit
 /// directory. Such a marker returns if that time `is_selected`.
 pub fn merge_markers(tree: &mut Tree, markers: Tree, is_selected: impl Fn(UnixTime) -> bool) {
-    for directory in tree.values_mut().filter(|entry| entry.is_implicit()) {
+    let implicit_directories = Tree::from_iter(tree.iter().filter(|(_, it)| it.is_implicit()));
+    for (path, mut directory) in implicit_directories.into_items() {
         if directory.metadata.recorded().marker_removed.is_some_and(&is_selected) {
-            set_implicit(directory, false);
+            set_implicit(&mut directory, false);
         } else {
             directory.metadata.clear();
         }
+        tree.insert(&path, &directory);
     }
-    for (path, marker) in markers {
-        let directory = tree.entry(path).or_insert_with(|| marker.clone());
+    for (path, marker) in markers.into_items() {
+        let mut directory = tree.get(&path).unwrap_or_else(|| marker.clone());
         if directory.is_plain_directory() {
             directory.metadata = marker.metadata;
-            set_implicit(directory, false);
+            set_implicit(&mut directory, false);
         }
+        tree.insert(&path, &directory);
     }
 }
 

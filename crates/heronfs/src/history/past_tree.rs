@@ -3,12 +3,14 @@
 //! The tree consisted of the versions that were committed before that time and not yet retired. Each
 //! is found at its last path, from which the later renames lead back to its path at that time.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use heronfs_client::{Client, Error};
-use heronfs_proto::index::{Entry, RenameRecord, RetiredEntry, UnixTime, VersionId};
+use heronfs_proto::index::{Entry, RenameRecord, RetiredEntry, UnixTime};
 use heronfs_proto::path::{RemotePath, VolumePath};
+use serde::{Deserialize, Serialize};
 
 use super::journals::get_database_path;
 use super::markers::omit_later_marker;
@@ -16,6 +18,8 @@ use super::{
     MAX_CONCURRENT_REQUESTS, Tree, build_incomplete_error, build_not_retained_error, find_entry,
     format_exact_time, iterate_ancestors, merge_markers, quote_path,
 };
+use crate::exit::RestoreError;
+use crate::spill::{SpillMap, SpillSet};
 
 /// A rename during the listing can hide entries from it, so the listing is repeated.
 const MAX_LISTING_ATTEMPTS: usize = 3;
@@ -33,9 +37,9 @@ pub struct PastTree {
     /// The files that existed with a content that was not retained, and their next versions.
     unretained: Tree,
     /// The other files of the SQLite databases of which one file is unretained.
-    dependent_paths: Vec<VolumePath>,
+    dependent_paths: SpillSet<VolumePath>,
     /// The paths whose entries may have been elsewhere, because their renames have no record.
-    pub uncertain_paths: BTreeSet<VolumePath>,
+    pub uncertain_paths: SpillSet<VolumePath>,
     /// Set if the volume has discarded versions or renames after that time.
     pub discarded_until: Option<UnixTime>,
     /// The time.
@@ -43,6 +47,7 @@ pub struct PastTree {
 }
 
 /// A version with its last path, which it had up to `order`.
+#[derive(Serialize, Deserialize)]
 struct Candidate {
     path: VolumePath,
     entry: Entry,
@@ -124,18 +129,57 @@ impl RenameLog {
     }
 }
 
-/// Lists the current entries at and below `root`, and then the retired ones. A version that is
+/// The listings of the trees that contain every later path of an entry below one root.
+#[derive(Default)]
+struct Listings {
+    /// The current entries at and below that root.
+    current: Tree,
+    /// The versions that may have existed at the time, by their numbers.
+    candidates: SpillMap<u64, Candidate>,
+}
+
+/// Adds the current entries at and below `tree`, and then the retired ones. A version that is
 /// retired meanwhile is in at least one of the two.
-async fn list_tree(client: &Client, root: RemotePath) -> Result<(Tree, Vec<RetiredEntry>), Error> {
-    let mut current = Tree::new();
-    if let Some(entry) = find_entry(client, &root).await? {
-        if entry.is_directory() {
-            current =
-                client.list(&root, true).map_ok(|it| (it.path, it.entry)).try_collect().await?;
+async fn list_tree(
+    client: &Client,
+    tree: RemotePath,
+    (root, time): (&VolumePath, UnixTime),
+    listings: &RefCell<Listings>,
+) -> Result<(), Error> {
+    let add_candidate = |candidate: Candidate| {
+        let (candidates, version) =
+            (&mut listings.borrow_mut().candidates, candidate.entry.version);
+        if (candidate.entry.get_first_commit_time() <= time || candidate.path.is_root())
+            && let Some(previous) = candidates.insert(&version.0, &candidate)
+            && candidate.order == CURRENT_ORDER
+        {
+            candidates.insert(&version.0, &previous);
         }
-        current.insert(root.path.clone(), entry);
+    };
+    let add_current = |path: VolumePath, entry| {
+        if path.strip_prefix(root).is_some() {
+            listings.borrow_mut().current.insert(&path, &entry);
+        }
+        add_candidate(Candidate { path, entry, order: CURRENT_ORDER, is_marker: false });
+    };
+    if let Some(entry) = find_entry(client, &tree).await? {
+        let mut descendants = entry.is_directory().then(|| client.list(&tree, true));
+        add_current(tree.path.clone(), entry);
+        while let Some(listing) = &mut descendants
+            && let Some(listed) = listing.try_next().await?
+        {
+            add_current(listed.path, listed.entry);
+        }
     }
-    Ok((current, client.list_retired_entries(&root).try_collect().await?))
+    let mut retired_entries = client.list_retired_entries(&tree);
+    while let Some(retired) = retired_entries.try_next().await? {
+        let (order, RetiredEntry { entry, retirement, .. }) = (retired.get_order(), retired);
+        if retirement.time > time {
+            let (path, is_marker) = (retirement.path, retirement.is_marker);
+            add_candidate(Candidate { path, entry, order, is_marker });
+        }
+    }
+    Ok(())
 }
 
 impl PastTree {
@@ -144,8 +188,11 @@ impl PastTree {
         let mut renames = RenameLog::load(client, root, time).await?;
         for _ in 0..MAX_LISTING_ATTEMPTS {
             let (paths, rename_count) = renames.find_trees(&root.path);
-            let listings = stream::iter(paths).map(|path| list_tree(client, root.with_path(path)));
-            let listings = listings.buffer_unordered(MAX_CONCURRENT_REQUESTS).try_collect().await?;
+            let listings = RefCell::default();
+            let list_path =
+                |path| list_tree(client, root.with_path(path), (&root.path, time), &listings);
+            let results = stream::iter(paths).map(list_path);
+            results.buffer_unordered(MAX_CONCURRENT_REQUESTS).try_collect::<()>().await?;
             renames = RenameLog::load(client, root, time).await?;
             if renames.find_trees(&root.path).1 == rename_count {
                 let info = client.get_volume_info(&root.volume).await?;
@@ -157,7 +204,7 @@ impl PastTree {
                 let discarded_until = discarded_until.filter(|&until| until > time);
                 return Ok(Self {
                     discarded_until,
-                    ..Self::build(&root.path, time, listings, &renames)
+                    ..Self::build(&root.path, time, listings.into_inner(), &renames)
                 });
             }
         }
@@ -169,41 +216,25 @@ impl PastTree {
     fn build(
         root: &VolumePath,
         time: UnixTime,
-        listings: Vec<(Tree, Vec<RetiredEntry>)>,
+        Listings { mut current, candidates }: Listings,
         renames: &RenameLog,
     ) -> Self {
-        let (mut current, mut candidates) = (Tree::new(), BTreeMap::<VersionId, _>::new());
-        for (entries, retired_entries) in listings {
-            for (path, entry) in entries {
-                if path.strip_prefix(root).is_some() {
-                    current.insert(path.clone(), entry.clone());
-                }
-                let candidate = Candidate { path, entry, order: CURRENT_ORDER, is_marker: false };
-                candidates.insert(candidate.entry.version, candidate);
-            }
-            for retired in retired_entries.into_iter().filter(|it| it.retirement.time > time) {
-                let (order, RetiredEntry { entry, retirement, .. }) =
-                    (retired.get_order(), retired);
-                let (path, is_marker) = (retirement.path, retirement.is_marker);
-                candidates.insert(entry.version, Candidate { path, entry, order, is_marker });
-            }
-        }
-        let mut candidates = Vec::from_iter(candidates.into_values());
-        candidates.retain(|it| it.entry.get_first_commit_time() <= time || it.path.is_root());
         // Without its record, a rename leaves two candidates for one path. The earlier one was there.
-        candidates.sort_by_key(|candidate| candidate.order);
-        let (mut entries, mut markers, mut unretained) = (Tree::new(), Tree::new(), Tree::new());
-        let mut uncertain_paths = BTreeSet::new();
-        for candidate in candidates {
+        let candidates = SpillMap::from_iter(
+            candidates.into_items().map(|(version, it)| ((it.order, version), it)),
+        );
+        let (mut entries, mut markers, mut unretained) = <(Tree, Tree, Tree)>::default();
+        let mut uncertain_paths = SpillSet::default();
+        for (_, candidate) in candidates.into_items() {
             let (path, is_renamed) = renames.find_original_path(&candidate);
             let Candidate { mut entry, is_marker, .. } = candidate;
             if path.strip_prefix(root).is_none() {
                 continue;
             }
             if entry.created > time && !path.is_root() {
-                unretained.insert(path, entry);
+                unretained.insert(&path, &entry);
             } else if is_marker {
-                markers.insert(path, entry);
+                markers.insert(&path, &entry);
             } else {
                 let moved = if entry.is_directory() {
                     entry.moved()
@@ -211,10 +242,12 @@ impl PastTree {
                     Some(entry.content_changed())
                 };
                 if moved > Some(time) && !is_renamed {
-                    uncertain_paths.insert(path.clone());
+                    uncertain_paths.insert(&path, &());
                 }
                 omit_later_marker(&mut entry, time);
-                entries.entry(path).or_insert(entry);
+                if let Some(earlier) = entries.insert(&path, &entry) {
+                    entries.insert(&path, &earlier);
+                }
             }
         }
         merge_markers(&mut entries, markers, |removal| removal > time);
@@ -222,12 +255,17 @@ impl PastTree {
         let get_group = |path: &VolumePath, entry: &Entry| {
             get_database_path(path, entry).unwrap_or_else(|| path.clone())
         };
-        let groups = BTreeSet::from_iter(unretained.iter().map(|(path, it)| get_group(path, it)));
-        let is_in_group = |path: &VolumePath, entry: &mut Entry| {
-            entry.is_file() && groups.contains(&get_group(path, entry))
+        let groups = SpillSet::from_keys(unretained.iter().map(|(path, it)| get_group(&path, &it)));
+        let take_groups = |tree: &mut Tree| {
+            let items = tree.iter().take_while(|_| !groups.is_empty());
+            let items = items
+                .filter(|(path, it)| it.is_file() && groups.contains_key(&get_group(path, it)));
+            let paths = SpillSet::from_keys(items.map(|(path, _)| path));
+            paths.iter().for_each(|(path, ())| drop(tree.remove(&path)));
+            paths
         };
-        current.retain(|path, entry| !is_in_group(path, entry));
-        let dependent_paths = entries.extract_if(.., is_in_group).map(|(path, _)| path).collect();
+        take_groups(&mut current);
+        let dependent_paths = take_groups(&mut entries);
         Self {
             entries,
             current,
@@ -240,10 +278,9 @@ impl PastTree {
     }
 
     /// Returns an error for each way in which [`Self::entries`] may differ from the real tree `root`.
-    pub fn list_gaps(&self, root: &RemotePath) -> Vec<anyhow::Error> {
-        let time = format_exact_time(self.time);
+    pub fn list_gaps(&self, root: &RemotePath) -> impl Iterator<Item = RestoreError> {
         let unretained = self.unretained.iter().map(|(path, entry)| {
-            let path = root.with_path(path.clone());
+            let (path, time) = (root.with_path(path), format_exact_time(self.time));
             let cause = format!(
                 "the file was open for writing at {time}, and that content is not retained; \
                  for its next version: heronfs restore {} --at {}",
@@ -252,19 +289,20 @@ impl PastTree {
             );
             build_not_retained_error(&path, cause)
         });
-        let dependent = self.dependent_paths.iter().map(|path| {
+        let dependent = self.dependent_paths.iter().map(|(path, ())| {
+            let time = format_exact_time(self.time);
             let cause = format!("another file of its SQLite database is not retained as of {time}");
-            build_not_retained_error(&root.with_path(path.clone()), cause)
+            build_not_retained_error(&root.with_path(path), cause)
         });
         let uncertain = (self.uncertain_paths.iter())
-            .filter_map(|path| self.require_known_path(&root.with_path(path.clone())).err());
+            .filter_map(|(path, ())| self.require_known_path(&root.with_path(path)).err());
         let discarded = self.discarded_until.map(|until| build_incomplete_error(root, until));
-        dependent.chain(unretained).chain(uncertain).chain(discarded).collect()
+        dependent.chain(unretained).chain(uncertain).chain(discarded)
     }
 
     /// Fails if the entry at `path` may have been elsewhere.
-    pub fn require_known_path(&self, path: &RemotePath) -> anyhow::Result<()> {
-        if !self.uncertain_paths.contains(&path.path) {
+    pub fn require_known_path(&self, path: &RemotePath) -> Result<(), RestoreError> {
+        if !self.uncertain_paths.contains_key(&path.path) {
             return Ok(());
         }
         let cause = format!(
@@ -276,9 +314,9 @@ impl PastTree {
 
     /// Returns an error for each entry of the tree `root` whose attributes have changed since. Those
     /// have no versions.
-    pub fn list_attribute_gaps(&self, root: &RemotePath) -> Vec<anyhow::Error> {
+    pub fn list_attribute_gaps(&self, root: &RemotePath) -> impl Iterator<Item = RestoreError> {
         let time = format_exact_time(self.time);
-        let gaps = self.entries.iter().filter_map(|(path, entry)| {
+        self.entries.iter().filter_map(move |(path, entry)| {
             let (changed, subject) = match entry.metadata.recorded().attribute_change {
                 Some(change) => (change.time, "mode or modification time"),
                 None => (entry.mode_changed?, "mode"),
@@ -288,9 +326,8 @@ impl PastTree {
                     "its {subject} was set after {time}, and the earlier one is unknown; only its \
                      content is restored"
                 );
-                build_not_retained_error(&root.with_path(path.clone()), cause)
+                build_not_retained_error(&root.with_path(path), cause)
             })
-        });
-        gaps.collect()
+        })
     }
 }

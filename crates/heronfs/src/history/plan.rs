@@ -1,14 +1,14 @@
 //! The changes that give a tree its earlier entries.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use heronfs_client::has_same_content;
 use heronfs_proto::index::{Entry, UnixTime, VersionId};
 use heronfs_proto::path::{RemotePath, VolumePath};
+use serde::{Deserialize, Serialize};
 
 use super::journals::get_database_path;
 use super::{Tree, format_exact_time, iterate_ancestors, quote_path};
 use crate::exit::RestoreError;
+use crate::spill::{SpillList, SpillMap, SpillSet};
 
 const NON_OWNER_PERMISSIONS: u32 = 0o077;
 
@@ -24,6 +24,7 @@ pub enum Policy {
 }
 
 /// An entry to write.
+#[derive(Serialize, Deserialize)]
 pub(super) struct Write {
     pub entry: Entry,
     /// The current version at its path, unless that is removed first.
@@ -38,7 +39,7 @@ pub struct Plan {
     pub(super) restrictions: Tree,
     /// Current entries that prevent a write, or that must not exist beside one.
     pub(super) obstacles: Tree,
-    pub(super) writes: BTreeMap<VolumePath, Write>,
+    pub(super) writes: SpillMap<VolumePath, Write>,
     /// Current entries that the earlier tree lacks.
     pub(super) surplus: Tree,
     /// The number of files and links that need no write, or that a later file hides.
@@ -46,7 +47,9 @@ pub struct Plan {
     /// The number of files and links that stay although the earlier tree lacks them.
     pub kept_count: usize,
     /// What cannot be restored. The command reports these, restores the rest, and fails.
-    pub errors: Vec<anyhow::Error>,
+    pub errors: SpillList<RestoreError>,
+    /// The latest argument and result of [`Self::is_below_written_file`].
+    last_parent: Option<(VolumePath, bool)>,
 }
 
 /// Returns whether two files or links have the same bytes.
@@ -73,13 +76,14 @@ impl Plan {
         let mut plan = Self {
             root: root.clone(),
             time,
-            restrictions: Tree::new(),
-            obstacles: Tree::new(),
-            writes: BTreeMap::new(),
-            surplus: Tree::new(),
+            restrictions: Tree::default(),
+            obstacles: Tree::default(),
+            writes: SpillMap::default(),
+            surplus: Tree::default(),
             skipped_count: 0,
             kept_count: 0,
-            errors: Vec::new(),
+            errors: SpillList::default(),
+            last_parent: None,
         };
         // A database that is not written keeps its journals, and gets no others.
         let keeps_database = |database: &VolumePath| match policy {
@@ -87,31 +91,34 @@ impl Plan {
             Policy::Replace => !earlier.contains_key(database),
             Policy::Mirror => false,
         };
-        let journaled_databases = BTreeSet::from_iter(
-            (current.iter().filter(|(path, entry)| is_other_file(entry, earlier.get(path))))
-                .filter_map(|(path, entry)| get_database_path(path, entry))
-                .filter(|database| policy == Policy::Keep && !current.contains_key(database)),
-        );
-        for (path, entry) in earlier {
-            let has_other_database = get_database_path(path, entry).is_some_and(|database| {
+        let journaled_databases =
+            SpillSet::from_keys(current.iter().filter_map(|(path, entry)| {
+                get_database_path(&path, &entry).filter(|database| {
+                    policy == Policy::Keep
+                        && !current.contains_key(database)
+                        && is_other_file(&entry, earlier.get(&path))
+                })
+            }));
+        for (path, entry) in earlier.iter() {
+            let has_other_database = get_database_path(&path, &entry).is_some_and(|database| {
                 keeps_database(&database)
                     && current
                         .get(&database)
-                        .is_some_and(|it| is_other_file(it, earlier.get(&database)))
+                        .is_some_and(|it| is_other_file(&it, earlier.get(&database)))
             });
-            if has_other_database && is_other_file(entry, current.get(path)) {
-                plan.add_conflict(path, "its SQLite database has other content".to_owned());
-            } else if entry.is_file() && journaled_databases.contains(path) {
-                plan.add_conflict(path, "its SQLite journal has other content".to_owned());
-            } else if plan.is_below_written_file(path) {
+            if has_other_database && is_other_file(&entry, current.get(&path)) {
+                plan.add_conflict(&path, "its SQLite database has other content".to_owned());
+            } else if entry.is_file() && journaled_databases.contains_key(&path) {
+                plan.add_conflict(&path, "its SQLite journal has other content".to_owned());
+            } else if plan.is_below_written_file(&path) {
                 plan.skipped_count += usize::from(!entry.is_directory());
             } else {
-                plan.add_entry(path, entry, current.get(path), policy);
+                plan.add_entry(&path, &entry, current.get(&path).as_ref(), policy);
             }
         }
         if policy != Policy::Keep {
             for (path, entry) in current.iter().filter(|(path, _)| !earlier.contains_key(path)) {
-                plan.add_later_entry(path, entry, earlier, policy);
+                plan.add_later_entry(&path, &entry, earlier, policy);
             }
             plan.remove_databases_first(current);
         }
@@ -122,25 +129,36 @@ impl Plan {
     /// A directory that has taken the path of an earlier one must not expose its files. None gains a
     /// permission, which could expose later files.
     fn compare_directory_modes(&mut self, earlier: &Tree, current: &Tree, policy: Policy) {
-        let ancestors = self.writes.keys().flat_map(|path| iterate_ancestors(path).skip(1));
-        let filled_paths = BTreeSet::from_iter(ancestors);
-        for (path, entry) in earlier.iter().filter(|(_, it)| it.is_directory()) {
-            let Some(current) = current.get(path).filter(|it| it.is_directory()) else { continue };
+        let mut filled_paths = None;
+        for (path, current) in current.iter().filter(|(_, it)| it.is_directory()) {
+            let Some(entry) = earlier.get(&path).filter(Entry::is_directory) else { continue };
             let mode = current.mode & (entry.mode | !NON_OWNER_PERMISSIONS);
-            if mode != current.mode && (policy != Policy::Keep || filled_paths.contains(path)) {
-                self.restrictions.insert(path.clone(), Entry { mode, ..current.clone() });
+            let list_filled_paths = || {
+                let paths =
+                    self.writes.iter().flat_map(|(path, _)| iterate_ancestors(&path).skip(1));
+                SpillSet::from_keys(paths)
+            };
+            if mode != current.mode
+                && (policy != Policy::Keep
+                    || filled_paths.get_or_insert_with(list_filled_paths).contains_key(&path))
+            {
+                self.restrictions.insert(&path, &Entry { mode, ..current });
             }
             if mode != entry.mode && policy != Policy::Keep {
                 let expected = entry.mode;
                 let cause = format!("the directory there has mode {mode:04o}, not {expected:04o}");
-                self.add_conflict(path, cause);
+                self.add_conflict(&path, cause);
             }
         }
     }
 
-    fn is_below_written_file(&self, path: &VolumePath) -> bool {
-        let mut ancestors = iterate_ancestors(path).skip(1);
-        ancestors.any(|it| self.writes.get(&it).is_some_and(|write| !write.entry.is_directory()))
+    /// The ancestors of `path` precede it, so their writes are already decided.
+    fn is_below_written_file(&mut self, path: &VolumePath) -> bool {
+        let Some(parent) = path.parent() else { return false };
+        let is_file = |it| self.writes.get(&it).is_some_and(|write| !write.entry.is_directory());
+        self.last_parent.take_if(|(last, _)| *last != parent);
+        let find_file = || (parent.clone(), iterate_ancestors(&parent).any(is_file));
+        self.last_parent.get_or_insert_with(find_file).1
     }
 
     fn add_entry(
@@ -169,12 +187,12 @@ impl Plan {
                 }
                 (false, false, _) => {}
                 _ => {
-                    self.obstacles.insert(path.clone(), current.clone());
+                    self.obstacles.insert(path, current);
                     replaced = None;
                 }
             }
         }
-        self.writes.insert(path.clone(), Write { entry: entry.clone(), replaced });
+        self.writes.insert(path, &Write { entry: entry.clone(), replaced });
     }
 
     fn add_later_entry(
@@ -186,11 +204,11 @@ impl Plan {
     ) {
         // A later journal would apply its transactions to the earlier database.
         let is_journal = get_database_path(path, entry)
-            .is_some_and(|database| earlier.get(&database).is_some_and(Entry::is_file));
+            .is_some_and(|database| earlier.get(&database).is_some_and(|it| it.is_file()));
         if is_journal || self.is_below_written_file(path) {
-            self.obstacles.insert(path.clone(), entry.clone());
+            self.obstacles.insert(path, entry);
         } else if policy == Policy::Mirror {
-            self.surplus.insert(path.clone(), entry.clone());
+            self.surplus.insert(path, entry);
         } else {
             self.kept_count += usize::from(!entry.is_directory());
         }
@@ -199,20 +217,21 @@ impl Plan {
     /// Removes each database that changes together with a journal, so that no program opens one with
     /// the journal of the other state, also if the command is interrupted.
     fn remove_databases_first(&mut self, current: &Tree) {
-        let written = self.writes.iter().map(|(path, write)| (path, &write.entry));
-        let journals = written.chain(&self.obstacles);
-        let databases = journals.filter_map(|(path, entry)| get_database_path(path, entry));
-        for path in BTreeSet::from_iter(databases) {
-            if let Some(write) = self.writes.get_mut(&path).filter(|it| it.entry.is_file())
+        let written = self.writes.iter().map(|(path, write)| (path, write.entry));
+        let journals = written.chain(self.obstacles.iter());
+        let databases = journals.filter_map(|(path, entry)| get_database_path(&path, &entry));
+        for (path, ()) in SpillSet::from_keys(databases).into_items() {
+            if let Some(mut write) = self.writes.get(&path).filter(|it| it.entry.is_file())
                 && write.replaced.take().is_some()
             {
-                self.obstacles.insert(path.clone(), current[&path].clone());
+                self.writes.insert(&path, &write);
+                self.obstacles.extend(current.get(&path).map(|entry| (path, entry)));
             }
         }
     }
 
     fn add_conflict(&mut self, path: &VolumePath, cause: String) {
-        self.errors.push(RestoreError::Conflict(self.root.with_path(path.clone()), cause).into());
+        self.errors.push(&RestoreError::Conflict(self.root.with_path(path.clone()), cause));
     }
 
     fn describe_conflict(&self, path: &VolumePath, entry: &Entry, current: &Entry) -> String {
@@ -229,6 +248,6 @@ impl Plan {
 }
 
 /// Returns whether `entry` is a file whose content `other` does not have.
-fn is_other_file(entry: &Entry, other: Option<&Entry>) -> bool {
-    entry.is_file() && other.is_none_or(|other| !is_identical(entry, other))
+fn is_other_file(entry: &Entry, other: Option<Entry>) -> bool {
+    entry.is_file() && other.is_none_or(|other| !is_identical(entry, &other))
 }

@@ -2,7 +2,7 @@
 //! and the index retains whatever it replaces.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::iter;
 
 use futures::{StreamExt, stream};
 use heronfs_client::{Client, Error, ErrorKind, WriteOptions};
@@ -16,52 +16,65 @@ use super::{MAX_CONCURRENT_REQUESTS, Plan, Tree, find_entry, format_exact_time};
 use crate::context::Context;
 use crate::exit::print_error;
 use crate::output::{describe_entry, escape_text, print_message};
+use crate::spill::{SpillMap, SpillSet};
 use crate::transfer::{ItemOutcome, TransferSummary, isolate_unavailable_file};
 
 /// The mode of a directory that the index creates as a missing parent.
 const DEFAULT_DIRECTORY_MODE: u32 = 0o755;
 
-/// Groups `items` by the depth of their paths, outermost first.
-fn group_by_depth<'a, T>(
-    items: impl IntoIterator<Item = (&'a VolumePath, T)>,
-) -> Vec<Vec<(&'a VolumePath, T)>> {
-    let mut levels = BTreeMap::<usize, Vec<_>>::new();
-    for (path, item) in items {
-        levels.entry(path.names().count()).or_default().push((path, item));
+type Item = (VolumePath, Entry);
+
+/// Sorts `items` by the depth of their paths, outermost first.
+fn sort_by_depth(items: impl Iterator<Item = Item>) -> SpillMap<(usize, VolumePath), Entry> {
+    items.map(|(path, entry)| ((path.names().count(), path), entry)).collect()
+}
+
+/// Calls `process_level` for each run of `items` that have one depth.
+async fn process_levels(
+    items: impl Iterator<Item = ((usize, VolumePath), Entry)>,
+    mut process_level: impl AsyncFnMut(&mut dyn Iterator<Item = Item>) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let mut items = items.peekable();
+    while let Some(&((depth, _), _)) = items.peek() {
+        let level = iter::from_fn(|| items.next_if(|((other, _), _)| *other == depth));
+        process_level(&mut level.map(|((_, path), entry)| (path, entry))).await?;
     }
-    levels.into_values().collect()
+    Ok(())
+}
+
+fn is_journal((path, entry): &Item) -> bool {
+    get_database_path(path, entry).is_some()
 }
 
 impl Plan {
     /// Lists the changes, with their kinds if `shows_actions`. Fails if the plan has errors.
-    pub fn print_changes(mut self, context: &Context, shows_actions: bool) -> anyhow::Result<()> {
-        let removals = self.obstacles.iter().chain(&self.surplus);
-        let mut changes =
-            BTreeMap::from_iter(removals.map(|(path, entry)| (path, ("remove", entry))));
-        changes.extend(self.restrictions.iter().map(|(path, entry)| (path, ("chmod", entry))));
-        for (path, Write { entry, replaced }) in &self.writes {
-            let exists = replaced.is_some() || changes.contains_key(path);
-            changes.insert(path, (if exists { "replace" } else { "create" }, entry));
+    pub fn print_changes(self, context: &Context, shows_actions: bool) -> anyhow::Result<()> {
+        let removals = self.obstacles.iter().chain(self.surplus.iter());
+        let add_action = |action: &str, (path, entry)| (path, (action.to_owned(), entry));
+        let mut changes = SpillMap::from_iter(removals.map(|it| add_action("remove", it)));
+        changes.extend(self.restrictions.iter().map(|it| add_action("chmod", it)));
+        for (path, Write { entry, replaced }) in self.writes.iter() {
+            let exists = replaced.is_some() || changes.contains_key(&path);
+            changes.extend([add_action(if exists { "replace" } else { "create" }, (path, entry))]);
         }
         let mut output = context.open_output();
-        for (path, (action, entry)) in changes {
-            let path = self.root.with_path(path.clone());
-            let mut record = describe_entry(&path, entry);
+        for (path, (action, entry)) in changes.into_items() {
+            let path = self.root.with_path(path);
+            let mut record = describe_entry(&path, &entry);
             (record["action"], record["time"]) =
-                (action.into(), format_exact_time(self.time).into());
+                (action.as_str().into(), format_exact_time(self.time).into());
             let text = if shows_actions { format!("{action:7} {path}") } else { path.to_string() };
             output.write_record(&record, escape_text(&text))?;
         }
         output.finish()?;
-        let last_error = self.errors.pop();
-        self.errors.iter().for_each(print_error);
-        last_error.map_or(Ok(()), Err)
+        let errors = self.errors.iter().map(anyhow::Error::from);
+        errors.reduce(|earlier, error| (print_error(&earlier), error).1).map_or(Ok(()), Err)
     }
 
     /// Makes the changes, and prints the totals. Fails if any entry is not restored.
-    pub async fn apply_changes(mut self, client: &Client, context: &Context) -> anyhow::Result<()> {
+    pub async fn apply_changes(self, client: &Client, context: &Context) -> anyhow::Result<()> {
         let mut summary = TransferSummary::default();
-        summary.add_all(stream::iter(self.errors.drain(..).map(Err))).await?;
+        summary.add_all(stream::iter(self.errors.iter().map(|error| Err(error.into())))).await?;
         summary
             .add_all(stream::repeat(ItemOutcome::Skipped).take(self.skipped_count).map(Ok))
             .await?;
@@ -93,31 +106,33 @@ struct Restoration<'a> {
 #[derive(Default)]
 struct RestorationState {
     /// The paths whose change has failed, and the databases of those that are journals.
-    failed_paths: BTreeSet<VolumePath>,
-    created_directories: BTreeMap<VolumePath, VersionId>,
+    failed_paths: SpillSet<VolumePath>,
+    created_directories: SpillMap<VolumePath, VersionId>,
     /// The number of removed files and links whose paths get no other entry.
     removed_count: usize,
 }
 
 impl Restoration<'_> {
+    fn has_failed(&self, path: &VolumePath) -> bool {
+        self.state.borrow().failed_paths.contains_key(path)
+    }
+
     /// Runs `change` for each of `items` concurrently, except for a path that has already failed.
     async fn change_all(
         &self,
-        mut items: Items<'_>,
+        items: impl Iterator<Item = Item>,
         summary: &mut TransferSummary,
         change: impl AsyncFn(&RemotePath, &Entry) -> Result<ItemOutcome, Error>,
     ) -> anyhow::Result<()> {
-        for (path, _) in
-            items.extract_if(.., |(path, _)| self.state.borrow().failed_paths.contains(path))
-        {
-            print_message(escape_text(&format!(
-                "omitting {}, because an earlier change of it or of its SQLite journal has failed",
-                self.plan.root.with_path(path.clone())
-            )));
-        }
         let results = stream::iter(items).map(async |(path, entry)| {
             let remote = self.plan.root.with_path(path.clone());
-            let error = match change(&remote, entry).await {
+            if self.has_failed(&path) {
+                print_message(escape_text(&format!(
+                    "omitting {remote}, because an earlier change of it or of its SQLite journal has failed"
+                )));
+                return Ok(ItemOutcome::Directory);
+            }
+            let error = match change(&remote, &entry).await {
                 Ok(outcome) => return Ok(outcome),
                 Err(error) => {
                     let probe = self.client.check_writable(&remote.volume);
@@ -125,8 +140,8 @@ impl Restoration<'_> {
                 }
             };
             let failed_paths = &mut self.state.borrow_mut().failed_paths;
-            failed_paths.insert(path.clone());
-            failed_paths.extend(get_database_path(path, entry));
+            failed_paths.insert(&path, &());
+            failed_paths.extend(get_database_path(&path, &entry).map(|database| (database, ())));
             Err(error.context(format!("cannot restore {remote}")))
         });
         summary.add_all(results.buffer_unordered(MAX_CONCURRENT_REQUESTS)).await
@@ -138,7 +153,7 @@ impl Restoration<'_> {
             self.client.set_attributes(path, Condition::Version(entry.version), attributes).await?;
             Ok(ItemOutcome::Directory)
         };
-        self.change_all(self.plan.restrictions.iter().collect(), summary, set_mode).await
+        self.change_all(self.plan.restrictions.iter(), summary, set_mode).await
     }
 
     /// Removes the deepest entries first, and a database before its journals.
@@ -155,51 +170,60 @@ impl Restoration<'_> {
             self.state.borrow_mut().removed_count += usize::from(is_counted);
             Ok(ItemOutcome::Directory)
         };
-        for level in group_by_depth(entries).into_iter().rev() {
-            let (journals, others) = partition_journals(level);
+        process_levels(sort_by_depth(entries.iter()).iter_reversed(), async |level| {
+            let mut journals = Tree::default();
+            let others = level.filter_map(|item| match is_journal(&item) {
+                true => journals.insert(&item.0, &item.1).and(None),
+                false => Some(item),
+            });
             self.change_all(others, summary, &remove_entry).await?;
-            self.change_all(self.omit_orphans(journals), summary, &remove_entry).await?;
-        }
-        Ok(())
+            self.change_all(self.omit_orphans(journals.iter()), summary, &remove_entry).await
+        })
+        .await
     }
 
     /// Omits the `journals` of databases that could not be removed, which keep their own.
-    fn omit_orphans<'a>(&self, mut journals: Items<'a>) -> Items<'a> {
-        let failed_paths = &self.state.borrow().failed_paths;
-        journals.retain(|(path, entry)| {
-            get_database_path(path, entry).is_none_or(|database| !failed_paths.contains(&database))
-        });
-        journals
+    fn omit_orphans(&self, journals: impl Iterator<Item = Item>) -> impl Iterator<Item = Item> {
+        let has_database = |(path, entry): &Item| {
+            get_database_path(path, entry).is_none_or(|database| !self.has_failed(&database))
+        };
+        Tree::from_iter(journals.filter(has_database)).into_items()
     }
 
     async fn write_entries(&self, summary: &mut TransferSummary) -> anyhow::Result<()> {
-        let writes = self.plan.writes.iter().map(|(path, write)| (path, &write.entry));
-        let (directories, files): (Vec<_>, Vec<_>) = writes.partition(|(_, it)| it.is_directory());
-        let levels = group_by_depth(directories);
+        let list_writes = || self.plan.writes.iter().map(|(path, write)| (path, write.entry));
+        let directories = sort_by_depth(list_writes().filter(|(_, it)| it.is_directory()));
         // No file is exposed in a directory with other permissions, also after an interruption.
-        for mut level in levels.clone() {
-            level.retain(|(_, it)| !(it.is_implicit() && it.mode == DEFAULT_DIRECTORY_MODE));
+        process_levels(directories.iter(), async |level| {
+            let level =
+                level.filter(|(_, it)| !(it.is_implicit() && it.mode == DEFAULT_DIRECTORY_MODE));
             self.change_all(level, summary, async |path, it| self.create_directory(path, it).await)
-                .await?;
-        }
+                .await
+        })
+        .await?;
         // A program that opened a database without its journal would lose or corrupt transactions.
-        let (journals, others) = partition_journals(files);
-        for files in [self.omit_orphans(journals), others] {
-            self.change_all(files, summary, async |path, it| self.write_file(path, it).await)
-                .await?;
-        }
+        let write_file =
+            async |path: &RemotePath, entry: &Entry| self.write_file(path, entry).await;
+        let journals = self.omit_orphans(list_writes().filter(is_journal));
+        self.change_all(journals, summary, &write_file).await?;
+        let others = list_writes().filter(|it| !it.1.is_directory() && !is_journal(it));
+        self.change_all(others, summary, &write_file).await?;
         // A new child changes the modification time of its directory.
-        for mut level in levels.into_iter().rev() {
-            level.retain(|(path, _)| !self.state.borrow().failed_paths.contains(path));
+        process_levels(directories.iter_reversed(), async |level| {
+            let level = level.filter(|(path, _)| !self.has_failed(path));
             self.change_all(level, summary, async |path, it| self.finish_directory(path, it).await)
-                .await?;
-        }
-        Ok(())
+                .await
+        })
+        .await
+    }
+
+    fn get_replaced_version(&self, path: &RemotePath) -> Option<VersionId> {
+        self.plan.writes.get(&path.path)?.replaced
     }
 
     async fn write_file(&self, path: &RemotePath, entry: &Entry) -> Result<ItemOutcome, Error> {
         let condition =
-            self.plan.writes[&path.path].replaced.map_or(Condition::Absent, Condition::Version);
+            self.get_replaced_version(path).map_or(Condition::Absent, Condition::Version);
         match copy_version(self.client, entry.version, path, condition).await {
             // Another run may have restored it meanwhile.
             Err(error) if error.kind() == ErrorKind::Conflict => {
@@ -221,7 +245,7 @@ impl Restoration<'_> {
     ) -> Result<ItemOutcome, Error> {
         let mut options = WriteOptions { condition: Condition::Absent, ..WriteOptions::default() };
         options.attributes = get_attributes(entry);
-        if let Some(version) = self.plan.writes[&path.path].replaced {
+        if let Some(version) = self.get_replaced_version(path) {
             options.condition = Condition::Version(version);
             (options.attributes.mode, options.attributes.modified) = (None, None);
             return self
@@ -247,7 +271,7 @@ impl Restoration<'_> {
             }
             result => result,
         };
-        self.state.borrow_mut().created_directories.insert(path.path.clone(), result?.version);
+        self.state.borrow_mut().created_directories.insert(&path.path, &result?.version);
         Ok(ItemOutcome::Directory)
     }
 
@@ -257,7 +281,7 @@ impl Restoration<'_> {
         path: &RemotePath,
         entry: &Entry,
     ) -> Result<ItemOutcome, Error> {
-        let mut version = self.state.borrow().created_directories.get(&path.path).copied();
+        let mut version = self.state.borrow().created_directories.get(&path.path);
         if version.is_none() && entry.is_implicit() {
             let Some(current) = find_entry(self.client, path).await?.filter(Entry::is_directory)
             else {
@@ -271,13 +295,6 @@ impl Restoration<'_> {
         }
         Ok(ItemOutcome::Directory)
     }
-}
-
-type Items<'a> = Vec<(&'a VolumePath, &'a Entry)>;
-
-/// Returns the journals among `items`, and the others.
-fn partition_journals(items: Items<'_>) -> (Items<'_>, Items<'_>) {
-    items.into_iter().partition(|(path, entry)| get_database_path(path, entry).is_some())
 }
 
 fn get_attributes(entry: &Entry) -> Attributes {

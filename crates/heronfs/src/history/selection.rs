@@ -14,10 +14,14 @@ use heronfs_proto::index::{
 };
 use heronfs_proto::path::VolumePath;
 
-use super::iterate_ancestors;
+use super::{Removals, iterate_ancestors};
+use crate::spill::{SpillMap, SpillSet};
 
 /// A pause of this length between two commands or single removals ends a sequence.
 const MAX_PAUSE: Duration = Duration::from_secs(10);
+
+/// Indexes in [`Removals`].
+pub type Indexes = SpillSet<usize>;
 
 /// Entries were written between the removals of the last sequence.
 #[derive(Debug, PartialEq, Eq)]
@@ -36,8 +40,9 @@ struct Command {
 
 /// Removals in the order of the index's log, with their commands.
 struct RemovalLog<'a> {
-    removals: &'a [RetiredEntry],
-    commands: Vec<Option<Command>>,
+    removals: &'a Removals,
+    /// The directories that a command without an ID has removed from.
+    unidentified_roots: BTreeSet<NodeId>,
     /// The indexes of the first and the last removal of each command.
     spans: BTreeMap<Command, RangeInclusive<usize>>,
 }
@@ -50,8 +55,8 @@ fn get_root(removal: &RetiredEntry) -> Option<NodeId> {
 }
 
 /// A directory and its S3 marker are separate entries at one path.
-fn get_key(removal: &RetiredEntry) -> (&VolumePath, bool) {
-    (&removal.retirement.path, removal.retirement.is_marker)
+fn get_key(removal: &RetiredEntry) -> (VolumePath, bool) {
+    (removal.retirement.path.clone(), removal.retirement.is_marker)
 }
 
 /// Returns the last instant at which the entry of `removal` existed.
@@ -72,47 +77,54 @@ fn is_written_after(removal: &RetiredEntry, other: &RetiredEntry) -> bool {
 }
 
 impl<'a> RemovalLog<'a> {
-    fn new(removals: &'a [RetiredEntry]) -> Self {
+    fn new(removals: &'a Removals) -> Self {
         let unidentified = removals.iter().filter(|it| it.retirement.command_id.is_none());
-        let unidentified_roots = BTreeSet::from_iter(unidentified.filter_map(get_root));
-        let commands = Vec::from_iter(removals.iter().map(|removal| {
-            let root = get_root(removal)?;
-            let id = removal.retirement.command_id.filter(|_| !unidentified_roots.contains(&root));
-            Some(Command { root, id })
-        }));
-        let mut spans = BTreeMap::new();
-        for (index, command) in commands.iter().enumerate() {
-            if let Some(command) = command {
-                let span = spans.entry(*command).or_insert(index..=index);
+        // `from_iter` would buffer every item.
+        let mut unidentified_roots = BTreeSet::new();
+        unidentified_roots.extend(unidentified.filter_map(|it| get_root(&it)));
+        let mut log = Self { removals, unidentified_roots, spans: BTreeMap::new() };
+        for (index, removal) in removals.iter().enumerate() {
+            if let Some(command) = log.get_command(&removal) {
+                let span = log.spans.entry(command).or_insert(index..=index);
                 *span = *span.start()..=index;
             }
         }
-        Self { removals, commands, spans }
+        log
     }
 
-    fn get_identified_command(&self, index: usize) -> Option<Command> {
-        self.commands[index].filter(|command| command.id.is_some())
+    fn get_removal(&self, index: usize) -> RetiredEntry {
+        self.removals.get(index).expect("the index is that of a removal")
     }
 
-    fn find_sequence_start(&self) -> usize {
-        let mut start = self.removals.len().saturating_sub(1);
-        let mut removed_trees = BTreeSet::new();
-        for (index, RetiredEntry { entry, retirement, .. }) in
-            self.removals.iter().enumerate().rev()
-        {
+    fn get_command(&self, removal: &RetiredEntry) -> Option<Command> {
+        let root = get_root(removal)?;
+        let id = removal.retirement.command_id.filter(|_| !self.unidentified_roots.contains(&root));
+        Some(Command { root, id })
+    }
+
+    fn get_identified_command(&self, removal: &RetiredEntry) -> Option<Command> {
+        self.get_command(removal).filter(|command| command.id.is_some())
+    }
+
+    /// Returns the index at which the last sequence of the removals before `end` starts.
+    fn find_sequence_start(&self, end: usize) -> usize {
+        let (mut start, mut next_time) = (end.saturating_sub(1), UnixTime::default());
+        let mut removed_trees = SpillSet::default();
+        for (index, removal) in self.removals.iter_before(end) {
+            let RetiredEntry { entry, retirement, .. } = &removal;
             if index < start {
-                let next_time = self.removals[start].retirement.time;
                 // What was already missing when `rm -r` started is not part of its tree.
                 if next_time.0.abs_diff(retirement.time.0) >= MAX_PAUSE.as_nanos() as u64
-                    || iterate_ancestors(&retirement.path).any(|it| removed_trees.contains(&it))
+                    || iterate_ancestors(&retirement.path).any(|it| removed_trees.contains_key(&it))
                 {
                     break;
                 }
                 start = index;
             }
-            if let Some(command) = self.commands[index] {
+            next_time = retirement.time;
+            if let Some(command) = self.get_command(&removal) {
                 start = start.min(*self.spans[&command].start());
-                removed_trees.extend(entry.is_directory().then_some(&retirement.path));
+                removed_trees.extend(entry.is_directory().then(|| (retirement.path.clone(), ())));
             }
         }
         start
@@ -124,88 +136,100 @@ impl<'a> RemovalLog<'a> {
     /// At each path, the first removal of a command has the user's file, and later ones have what a
     /// running job has created again. The last command has the newest. A path that was filled again
     /// and then emptied otherwise, before a later command, was no longer part of the tree.
-    fn select_from_commands(
-        &self,
-        roots: &BTreeSet<NodeId>,
-        renames: &[RenameRecord],
-    ) -> Vec<usize> {
-        let mut selected = BTreeMap::new();
-        let mut other_removals = BTreeMap::new();
+    fn select_from_commands(&self, roots: &BTreeSet<NodeId>, renames: &[RenameRecord]) -> Indexes {
+        if roots.is_empty() {
+            return Indexes::default();
+        }
+        // Each value has the index of a removal and the end of its command.
+        let mut selected = SpillMap::<_, (usize, usize)>::default();
+        let mut other_removals = SpillMap::default();
         for (index, removal) in self.removals.iter().enumerate() {
-            match self.get_identified_command(index).filter(|it| roots.contains(&it.root)) {
+            match self.get_identified_command(&removal).filter(|it| roots.contains(&it.root)) {
                 Some(command) => {
-                    let item = selected.entry((command.root, get_key(removal))).or_insert(index);
+                    let (key, span) = ((command.root.0, get_key(&removal)), &self.spans[&command]);
                     // Commands that overlap act as one.
-                    let previous = self.commands[*item].expect("the removal has a command");
-                    if self.spans[&previous].end() < self.spans[&command].start() {
-                        *item = index;
+                    if let Some(previous) = selected.insert(&key, &(index, *span.end()))
+                        && previous.1 >= *span.start()
+                    {
+                        selected.insert(&key, &previous);
                     }
                 }
-                None => drop(other_removals.insert(get_key(removal), index)),
+                None => drop(other_removals.insert(&get_key(&removal), &index)),
             }
         }
         let renames = BTreeMap::from_iter(renames.iter().map(|it| (&it.source, it.get_order())));
-        let last_indexes = BTreeMap::from_iter(
-            (0..self.removals.len()).filter_map(|index| Some((self.commands[index]?.root, index))),
-        );
-        let is_emptied_later = |index: usize| {
-            let command = self.commands[index].expect("the removal has a command");
-            let (end, last) = (*self.spans[&command].end(), last_indexes[&command.root]);
-            let orders = self.removals[end].get_order()..self.removals[last].get_order();
-            let key = get_key(&self.removals[index]);
-            other_removals.get(&key).is_some_and(|other| (end..last).contains(other))
-                || renames.get(key.0).is_some_and(|order| orders.contains(order))
+        let mut last_indexes = BTreeMap::new();
+        for (command, span) in &self.spans {
+            let last = last_indexes.entry(command.root.0).or_insert(*span.end());
+            *last = *span.end().max(last);
+        }
+        let is_emptied_later = |key: &(VolumePath, bool), end: usize, last: usize| {
+            let get_orders =
+                || self.get_removal(end).get_order()..self.get_removal(last).get_order();
+            end < last
+                && (other_removals.get(key).is_some_and(|other| (end..last).contains(&other))
+                    || renames.get(&key.0).is_some_and(|order| get_orders().contains(order)))
         };
-        selected.into_values().filter(|&index| !is_emptied_later(index)).collect()
+        Indexes::from_keys(selected.into_items().filter_map(|((root, key), (index, end))| {
+            (!is_emptied_later(&key, end, last_indexes[&root])).then_some(index)
+        }))
     }
 
     /// Returns the indexes from `start` on that have no command ID, without the temporary files that
     /// a job has created and removed while an identified command was running.
-    fn select_unidentified(&self, start: usize) -> Vec<usize> {
+    fn select_unidentified(&self, start: usize) -> impl Iterator<Item = usize> {
         let mut running: Option<&RangeInclusive<usize>> = None;
-        let is_selected = |&index: &usize| {
-            running = running.filter(|span| span.contains(&index));
-            if let Some(command) = self.get_identified_command(index) {
+        let is_selected = move |(index, removal): &(usize, RetiredEntry)| {
+            running = running.filter(|span| span.contains(index));
+            if let Some(command) = self.get_identified_command(removal) {
                 running.get_or_insert(&self.spans[&command]);
                 return false;
             }
-            running.is_none_or(|span| {
-                !is_written_after(&self.removals[index], &self.removals[*span.start()])
-            })
+            running.is_none_or(|span| !is_written_after(removal, &self.get_removal(*span.start())))
         };
-        (start..self.removals.len()).filter(is_selected).collect()
+        self.removals.iter_range(start..self.removals.len()).filter(is_selected).map(|it| it.0)
     }
 
     /// Drops the first of `indexes` while a rename has filled its path again. That is a replacement,
     /// and disk format 2 recorded each replacement so.
-    fn skip_replacements(&self, indexes: &mut Vec<usize>) {
-        let last_indexes = BTreeMap::from_iter(
-            indexes.iter().map(|&index| (get_key(&self.removals[index]), index)),
+    fn skip_replacements(&self, indexes: &mut Indexes) {
+        let last_indexes = SpillMap::from_iter(
+            self.removals.iter_selected(indexes).map(|(index, it)| (get_key(&it), index)),
         );
-        let is_replaced = |&&index: &&usize| {
-            let (removal, last) =
-                (&self.removals[index], last_indexes[&get_key(&self.removals[index])]);
-            last != index && !is_written_after(&self.removals[last], removal)
+        let is_replaced = |(index, removal): &(usize, RetiredEntry)| {
+            let last = last_indexes.get(&get_key(removal)).expect("each path has a last removal");
+            last != *index && !is_written_after(&self.get_removal(last), removal)
         };
-        indexes.drain(..indexes.iter().take_while(is_replaced).count());
+        let replaced = self.removals.iter_selected(indexes).take_while(is_replaced);
+        for (index, ()) in Indexes::from_keys(replaced.map(|it| it.0)).into_items() {
+            indexes.remove(&index);
+        }
     }
 
-    /// Returns the indexes at which another removal may start within `indexes`, which are sorted.
-    fn find_divisions(&self, indexes: &[usize]) -> BTreeSet<usize> {
-        let get_tree = |index| self.get_identified_command(index).map(|command| command.root);
-        let (mut divisions, mut earlier_removals) = (BTreeSet::new(), BTreeMap::new());
-        let Some(&first) = indexes.first() else { return divisions };
-        for &index in indexes {
-            let removal = &self.removals[index];
-            let is_divided = match earlier_removals.insert(get_key(removal), removal) {
+    /// Returns the indexes at which another removal may start within `indexes`.
+    fn find_divisions(&self, indexes: &Indexes) -> BTreeSet<usize> {
+        let get_tree = |it: &_| self.get_identified_command(it).map(|command| command.root);
+        let (mut divisions, mut earlier_removals) = (BTreeSet::new(), SpillMap::default());
+        let Some((_, first)) = self.removals.iter_selected(indexes).next() else {
+            return divisions;
+        };
+        let mut sorted_indexes = None;
+        for (index, removal) in self.removals.iter_selected(indexes) {
+            let is_divided = match earlier_removals.insert(&get_key(&removal), &index) {
                 // A restored file that is removed again leaves no choice.
-                Some(earlier) => !has_same_content(&earlier.entry, &removal.entry),
-                None if get_tree(index).is_some() && get_tree(index) == get_tree(first) => false,
-                None => is_written_after(removal, &self.removals[first]),
+                Some(earlier) => {
+                    !has_same_content(&self.get_removal(earlier).entry, &removal.entry)
+                }
+                None if get_tree(&removal).is_some() && get_tree(&removal) == get_tree(&first) => {
+                    false
+                }
+                None => is_written_after(&removal, &first),
             };
             if is_divided {
+                let indexes: &Vec<_> =
+                    sorted_indexes.get_or_insert_with(|| indexes.iter().map(|it| it.0).collect());
                 let is_earlier =
-                    |it: &usize| *it < index && is_written_after(removal, &self.removals[*it]);
+                    |it: &usize| *it < index && is_written_after(&removal, &self.get_removal(*it));
                 let position = indexes.partition_point(is_earlier);
                 divisions.insert(if position == 0 { index } else { indexes[position] });
             }
@@ -214,33 +238,31 @@ impl<'a> RemovalLog<'a> {
     }
 }
 
-/// Returns the index at which the last sequence of `removals` starts. They are sorted by their order.
-pub fn find_sequence_start(removals: &[RetiredEntry]) -> usize {
-    RemovalLog::new(removals).find_sequence_start()
+/// Returns the index at which the last sequence of the `removals` before `end` starts.
+pub fn find_sequence_start(removals: &Removals, end: usize) -> usize {
+    if end == 0 { 0 } else { RemovalLog::new(removals).find_sequence_start(end) }
 }
 
-/// Returns the sorted indexes of the `removals` to undo: the last sequence, and the interrupted
-/// commands that it has completed. If a path occurs twice, both have the same content.
-/// `removals` and `renames` are sorted by their order.
+/// Returns the indexes of the `removals` to undo: the last sequence, and the interrupted commands that
+/// it has completed. If a path occurs twice, both have the same content. `renames` are sorted by their
+/// order.
 pub fn select_last_removal(
-    removals: &[RetiredEntry],
+    removals: &Removals,
     renames: &[RenameRecord],
-) -> Result<Vec<usize>, AmbiguousRemoval> {
+) -> Result<Indexes, AmbiguousRemoval> {
     let log = RemovalLog::new(removals);
-    let start = log.find_sequence_start();
-    let commands = (start..removals.len()).filter_map(|index| log.get_identified_command(index));
-    let roots = commands.map(|command| command.root).collect();
-    let mut indexes = log.select_from_commands(&roots, renames);
-    indexes.extend(log.select_unidentified(start));
-    indexes.sort_unstable();
+    let start = log.find_sequence_start(removals.len());
+    let commands = log.spans.iter().filter(|(it, span)| it.id.is_some() && *span.end() >= start);
+    let mut indexes = log.select_from_commands(&commands.map(|it| it.0.root).collect(), renames);
+    indexes.extend(log.select_unidentified(start).map(|index| (index, ())));
     log.skip_replacements(&mut indexes);
     let divisions = log.find_divisions(&indexes);
     if divisions.is_empty() {
         return Ok(indexes);
     }
-    let describe_start = |index: usize| (get_time_before(&removals[index]), removals.len() - index);
-    let mut candidates =
-        Vec::from_iter([indexes[0]].into_iter().chain(divisions).map(describe_start));
+    let describe_start = |index| (get_time_before(&log.get_removal(index)), removals.len() - index);
+    let first = indexes.iter().next().map(|it| it.0);
+    let mut candidates = Vec::from_iter(first.into_iter().chain(divisions).map(describe_start));
     candidates.dedup_by_key(|(time, _)| *time);
     Err(AmbiguousRemoval { candidates })
 }

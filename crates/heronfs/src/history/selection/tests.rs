@@ -8,7 +8,7 @@ fn convert_milliseconds(text: &str) -> UnixTime {
 
 /// Parses `PATH CREATED_MS REMOVED_MS [ROOT[:COMMAND]], ...`. A path that ends in `/` is a directory.
 /// Each file has its own content, or that of the first one if its path ends in `=`.
-fn parse_removals(text: &str) -> Vec<RetiredEntry> {
+fn parse_removals(text: &str) -> Removals {
     let parse_removal = |(row, index): (&str, u64)| {
         let fields = Vec::from_iter(row.split_whitespace());
         let kind = if fields[0].ends_with('/') { EntryKind::Directory } else { EntryKind::File };
@@ -28,18 +28,26 @@ fn parse_removals(text: &str) -> Vec<RetiredEntry> {
     text.split(',').zip(0..).map(parse_removal).collect()
 }
 
+fn select_indexes(
+    removals: &Removals,
+    renames: &[RenameRecord],
+) -> Result<Vec<usize>, AmbiguousRemoval> {
+    select_last_removal(removals, renames).map(|indexes| indexes.iter().map(|it| it.0).collect())
+}
+
 #[track_caller]
 fn assert_selection(text: &str, expected: &[usize]) {
-    assert_eq!(select_last_removal(&parse_removals(text), &[]).as_deref(), Ok(expected), "{text}");
+    assert_eq!(select_indexes(&parse_removals(text), &[]).as_deref(), Ok(expected), "{text}");
 }
 
 /// `expected` has the index of the first removal after each candidate time.
 #[track_caller]
 fn assert_refusal(text: &str, expected: &[usize]) {
     let removals = parse_removals(text);
-    let describe = |&index: &usize| (get_time_before(&removals[index]), removals.len() - index);
+    let describe =
+        |&index: &usize| (get_time_before(&removals.get(index).unwrap()), removals.len() - index);
     let candidates = expected.iter().map(describe).collect();
-    assert_eq!(select_last_removal(&removals, &[]), Err(AmbiguousRemoval { candidates }), "{text}");
+    assert_eq!(select_indexes(&removals, &[]), Err(AmbiguousRemoval { candidates }), "{text}");
 }
 
 #[test]
@@ -112,7 +120,7 @@ fn repeated_removal_omits_a_path_that_was_emptied_after_the_interruption() {
         time: convert_milliseconds("30"),
         sequence: 1,
     };
-    assert_eq!(select_last_removal(&removals, &[rename]), Ok(vec![1, 2, 3]));
+    assert_eq!(select_indexes(&removals, &[rename]), Ok(vec![1, 2, 3]));
 }
 
 #[test]
