@@ -96,6 +96,7 @@ impl ReplicaControl {
                 self.outbox.send(link.peer.contact, ReplicaBody::ReportMismatch(segment_id));
             }
         }
+        self.suspect_content.remove_pulls(segment_id, actual.get_chunks());
         if self.get_stored_chunks(segment_id) & live & !actual.get_chunks() != 0 {
             self.checks.retry_hashes(segment_id);
         }
@@ -105,7 +106,7 @@ impl ReplicaControl {
     fn end_comparison(&mut self, segment_id: SegmentId) {
         if !self.checks.awaits_hashes(segment_id) && self.uncompared_ids.remove(&segment_id) {
             self.outbox.push(Marker::Uncompared(segment_id).build_output(false));
-            self.suspect_content.remove_pulls(segment_id);
+            self.suspect_content.remove_pulls(segment_id, ChunkBitmap::MAX);
         }
     }
 

@@ -199,7 +199,7 @@ impl ReplicaControl {
                 self.finish_upload(now, chunk_id, is_stored)
             }
             ReplicaInput::PullFinished { chunk_id, is_stored } => {
-                self.finish_pull(now, chunk_id, is_stored)
+                self.finish_pull(now, view, chunk_id, is_stored)
             }
             ReplicaInput::PullsDelayed => self.handle_pull_delay(now),
             ReplicaInput::ChunkLost(chunk_id) => {

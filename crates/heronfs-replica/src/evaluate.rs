@@ -93,6 +93,7 @@ impl ReplicaControl {
             repair_backlog: self.pulls.queues.count_repair_backlog(),
             gossip_delay: self.lag.get_delay(now),
             burst_size: self.lag.get_burst_size(),
+            refused_chunks: self.select_refused_chunks(view, segment),
             config: &self.config,
             absences: &self.absences,
             view,

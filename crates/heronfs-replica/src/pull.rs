@@ -12,6 +12,7 @@ use crate::backoff::{Backoff, Deadline};
 use crate::counts::CopyCounts;
 use crate::plan::pull::PullPlan;
 use crate::pull_queue::{ChunkGroup, PullQueues, QueueEntry};
+use crate::segment::Segment;
 use crate::table::SegmentIndex;
 use crate::{MAX_ACTIVE_PULL_COUNT, ReplicaControl, ReplicaOutput};
 
@@ -230,6 +231,18 @@ impl ReplicaControl {
         }
     }
 
+    /// Returns the chunks of `segment` whose holders have all sent too many uncompared ones.
+    pub(crate) fn select_refused_chunks(&self, view: &View, segment: &Segment) -> ChunkBitmap {
+        let (mut refused, mut accepted) = (0, 0);
+        for (record, link) in self.subscriber.list_records(segment) {
+            match self.accepts_source(view, &link.peer) {
+                true => accepted |= record.held,
+                false => refused |= record.held,
+            }
+        }
+        refused & !accepted
+    }
+
     /// Returns the claimed chunks of `plan`, grouped by their sole source.
     fn group_claims(&self, index: SegmentIndex, plan: PullPlan) -> Vec<ChunkGroup> {
         let list_records = || self.subscriber.list_records(&self.table[index]);
@@ -356,7 +369,13 @@ impl ReplicaControl {
         peers.into_iter().map(|peer| peer.contact).collect()
     }
 
-    pub(crate) fn finish_pull(&mut self, now: BootTime, chunk_id: ChunkId, is_stored: bool) {
+    pub(crate) fn finish_pull(
+        &mut self,
+        now: BootTime,
+        view: &View,
+        chunk_id: ChunkId,
+        is_stored: bool,
+    ) {
         let index = self.table.find_or_insert(chunk_id.segment_id());
         let (state, bit) = (&mut self.table[index].activity_mut().pull, chunk_id.bit());
         let Some(pull) = self.pulls.active.remove(&chunk_id) else { return };
@@ -382,8 +401,7 @@ impl ReplicaControl {
 
         self.finish_transfer(index, bit, is_stored, pull.class == TrafficClass::Background);
         if is_stored {
-            self.request_persistent_comparison(chunk_id.segment_id());
-            self.suspect_content.record_pull(chunk_id, pull.source_ids[0]);
+            self.record_pull(view, chunk_id, pull.source_ids[0]);
             self.tier_moves.withdraw_offer(chunk_id.segment_id());
         }
     }

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use heronfs_proto::{BootTime, ChunkBitmap, ChunkId, PeerId, SegmentId};
+use heronfs_ring::{PeerInfo, View};
 
 use crate::ReplicaControl;
 use crate::backoff::Deadline;
@@ -17,6 +18,10 @@ const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(300);
 const REVIEW_INTERVAL: Duration = Duration::from_secs(30);
 /// The source of a wrong chunk is avoided for this long.
 const AVOIDANCE_DURATION: Duration = Duration::from_secs(300);
+/// The uncompared chunks from one source may be this many, or fill one part in the second number of the
+/// capacity. The index can never refute the chunks of a blob that it does not know.
+const MIN_UNCOMPARED_LIMIT: u64 = 1024;
+const UNCOMPARED_CAPACITY_DIVISOR: u64 = 100;
 
 #[derive(Debug, Default)]
 pub(crate) struct SuspectContent {
@@ -25,14 +30,25 @@ pub(crate) struct SuspectContent {
     pub deadline: Deadline,
     /// The pulled chunks that await a comparison, by the source that was asked first.
     pulls: BTreeMap<SegmentId, BTreeMap<PeerId, ChunkBitmap>>,
+    /// The number of those chunks for each source.
+    pull_counts: BTreeMap<PeerId, u64>,
     avoided_source: Option<(PeerId, BootTime)>,
 }
 
 impl SuspectContent {
-    pub fn record_pull(&mut self, chunk_id: ChunkId, source_id: PeerId) {
-        let sources = self.pulls.entry(chunk_id.segment_id()).or_default();
-        sources.values_mut().for_each(|chunks| *chunks &= !chunk_id.bit());
-        *sources.entry(source_id).or_default() |= chunk_id.bit();
+    /// Forgets the sources of `chunks`, which are compared or gone.
+    pub fn remove_pulls(&mut self, segment_id: SegmentId, chunks: ChunkBitmap) {
+        let Some(sources) = self.pulls.get_mut(&segment_id) else { return };
+        sources.retain(|source_id, pulled| {
+            let count = self.pull_counts.get_mut(source_id).expect("each source has a count");
+            *count -= u64::from((*pulled & chunks).count_ones());
+            *pulled &= !chunks;
+            *pulled != 0
+        });
+        if sources.is_empty() {
+            self.pulls.remove(&segment_id);
+        }
+        self.pull_counts.retain(|_, count| *count > 0);
     }
 
     /// Avoids the source from which most of the `mismatches` of a segment were pulled.
@@ -48,10 +64,6 @@ impl SuspectContent {
         if let Some((1.., source_id)) = counts.max() {
             self.avoided_source = Some((source_id, now + AVOIDANCE_DURATION));
         }
-    }
-
-    pub fn remove_pulls(&mut self, segment_id: SegmentId) {
-        self.pulls.remove(&segment_id);
     }
 
     pub fn is_avoided(&self, now: BootTime, source_id: PeerId) -> bool {
@@ -71,6 +83,32 @@ impl SuspectContent {
 }
 
 impl ReplicaControl {
+    fn get_uncompared_limit(&self, view: &View) -> u64 {
+        let chunk_count = view.local().capacity_bytes / self.config.parameters.chunk_size.bytes();
+        MIN_UNCOMPARED_LIMIT.max(chunk_count / UNCOMPARED_CAPACITY_DIVISOR)
+    }
+
+    /// Schedules the comparison of a pulled chunk, at once if its source nears the limit.
+    pub(crate) fn record_pull(&mut self, view: &View, chunk_id: ChunkId, source_id: PeerId) {
+        let (segment_id, limit) = (chunk_id.segment_id(), self.get_uncompared_limit(view));
+        let content = &mut self.suspect_content;
+        content.remove_pulls(segment_id, chunk_id.bit());
+        *content.pulls.entry(segment_id).or_default().entry(source_id).or_default() |=
+            chunk_id.bit();
+        let count = content.pull_counts.entry(source_id).or_default();
+        *count += 1;
+        if *count > limit / 2 {
+            self.checks.request_urgent_hashes(segment_id);
+        }
+        self.request_persistent_comparison(segment_id);
+    }
+
+    /// Returns whether `source` alone is a reason to pull the chunks that it advertises.
+    pub(crate) fn accepts_source(&self, view: &View, source: &PeerInfo) -> bool {
+        let count = self.suspect_content.pull_counts.get(&source.peer_id());
+        !source.storage_only || count.is_none_or(|count| *count < self.get_uncompared_limit(view))
+    }
+
     /// Schedules the comparison of an uploaded chunk. It cannot wait if the writer's own upload has
     /// ended, because repeated wrong uploads would keep the count above the repair threshold.
     pub(crate) fn record_upload(&mut self, now: BootTime, index: SegmentIndex, chunk_id: ChunkId) {

@@ -95,7 +95,9 @@ impl Reachability {
         peers.shuffle(random);
         peers.truncate(if self.vote.is_some() { VOTER_COUNT } else { 1 });
         if let Some(vote) = &mut self.vote {
-            vote.voter_count = peers.len();
+            // One storage peer is no majority. After a power cut it could detach each peer that starts.
+            let needs_second_vote = peers[0].storage_only && !self.is_unreachable;
+            vote.voter_count = peers.len().max(1 + usize::from(needs_second_vote));
         }
         self.next_round_at = now + RETRY_INTERVAL;
         self.pending_ids.extend(peers.iter().map(|peer| peer.peer_id()));

@@ -29,6 +29,9 @@ const REDUCED_BATCH_LENGTH: usize = 256;
 const RELAY_DELAY: Duration = Duration::from_millis(400);
 /// The bound on concurrent lookups of segments that have too few confirmations.
 const MAX_LOOKUP_COUNT: usize = 32;
+/// A peer can name new false holders in each answer. Beyond this many for a segment, those that have
+/// never answered are forgotten until a lookup returns them again.
+const MAX_HOLDER_COUNT: usize = 64;
 
 /// The uploaded chunks of one segment, and the peers that stored any of them.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -165,8 +168,26 @@ impl CopyCheck {
             self.batch_length = REDUCED_BATCH_LENGTH;
         }
         self.failed_relays.clear();
+        self.forget_silent_holders();
         self.ask_holders(now);
         self.start_lookups(now);
+    }
+
+    fn forget_silent_holders(&mut self) {
+        let batch = self.segments.iter_mut().take(self.batch_length);
+        for (segment_id, copies) in batch.filter(|(_, it)| it.holders.len() > MAX_HOLDER_COUNT) {
+            let has_answered =
+                |holder: &Contact| matches!(self.answer_times.get(holder), Some(Some(_)));
+            let replies = self.confirmations.entry(*segment_id).or_default();
+            let is_false = |holder: &Contact| {
+                !has_answered(holder) && replies.get(holder).is_none_or(|(_, held)| *held == 0)
+            };
+            for holder in Vec::from_iter(copies.holders.extract_if(.., is_false)) {
+                replies.remove(&holder);
+                self.answer_times.remove(&holder);
+                self.relay_times.remove(&holder.peer_id);
+            }
+        }
     }
 
     /// Asks each idle holder about the segments for which it has not replied in this round.

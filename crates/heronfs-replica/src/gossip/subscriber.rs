@@ -24,6 +24,9 @@ use crate::table::{SegmentIndex, SegmentTable, set_membership};
 
 /// Beyond this many links for each local position, further guests are ignored until a lease ends.
 const LINKS_PER_POSITION: usize = 512;
+/// A storage peer's records beyond this many, and those of all other links, are ignored. True chunks
+/// have several holders, so only false ones fill the memory.
+const MAX_EXCESS_RECORD_COUNT: usize = 1 << 18;
 /// The subscription is wider than the swarms of the local peer, so that it already has the counts
 /// when a swarm slides over it. It changes only when it leaves these bounds, in peers per side.
 const MIN_RADIUS: usize = SWARM_PEERS_PER_SIDE + 1;
@@ -79,6 +82,7 @@ pub(crate) struct Link {
     segments: FixedBitSet,
     /// Those whose record is from an earlier stream. It counts until the snapshot ends.
     stale_segments: FixedBitSet,
+    record_count: usize,
     /// The number of records with pulling bits.
     claim_count: usize,
     /// The pulling bits of this link count until this time.
@@ -114,6 +118,8 @@ impl Link {
             self.progress_deadline = now + self.progress_timeout;
             self.renewal_deadline = now + MAX_RENEWAL_DURATION;
         }
+        self.record_count += usize::from(state != SegmentState::default());
+        self.record_count -= usize::from(previous != SegmentState::default());
         self.claim_count += usize::from(state.pulling != 0);
         self.claim_count -= usize::from(previous.pulling != 0);
     }
@@ -249,6 +255,7 @@ impl Subscriber {
                 subscribe_backoff: Backoff::default(),
                 segments: FixedBitSet::new(),
                 stale_segments: FixedBitSet::new(),
+                record_count: 0,
                 claim_count: 0,
                 progress_deadline: now,
                 progress_timeout: PROGRESS_TIMEOUT,
@@ -352,6 +359,14 @@ impl Subscriber {
         }
     }
 
+    fn get_record_limit(&self, link_index: usize) -> usize {
+        if !self.links[link_index].peer.storage_only {
+            return usize::MAX;
+        }
+        let others = self.links.iter().filter(|(index, _)| *index != link_index);
+        MAX_EXCESS_RECORD_COUNT + others.map(|(_, link)| link.record_count).sum::<usize>()
+    }
+
     pub fn handle_update(
         &mut self,
         now: BootTime,
@@ -360,6 +375,7 @@ impl Subscriber {
         table: &mut SegmentTable,
     ) {
         let Some(&link_index) = self.indexes.get(&sender_id) else { return };
+        let max_record_count = self.get_record_limit(link_index);
         let link = &mut self.links[link_index];
         if update.stream_id != link.received.stream_id {
             return;
@@ -371,6 +387,9 @@ impl Subscriber {
         // The pull of a chunk that names another segment would never be seen to finish.
         let is_valid = |id: SegmentId| id.list_chunks(1).all(|chunk| chunk.segment_id() == id);
         for (segment_id, state) in update.segments.into_iter().filter(|(id, _)| is_valid(*id)) {
+            if link.record_count >= max_record_count && table.find(segment_id).is_none() {
+                continue;
+            }
             let index = table.find_or_insert(segment_id);
             link.set_record(now, link_index, table, index, state);
         }

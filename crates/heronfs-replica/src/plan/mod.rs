@@ -127,6 +127,8 @@ pub(crate) struct Context<'a> {
     pub gossip_delay: std::time::Duration,
     /// The segments that start within that time.
     pub burst_size: u32,
+    /// The chunks whose sources the local peer does not pull from until it has compared earlier ones.
+    pub refused_chunks: ChunkBitmap,
     pub config: &'a ReplicaConfig,
     pub absences: &'a Absences,
     pub view: &'a View,

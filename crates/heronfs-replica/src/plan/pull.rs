@@ -115,7 +115,11 @@ pub(crate) fn plan_pull(context: &Context<'_>, schedule: &mut Schedule) -> PullP
     schedule.depends_on_view = true;
     let repairs = census.select_below(repair_threshold);
     let class = PeerClass::from(&**context.view.local());
-    let shortage = shortage & !activity.pull.get_released_chunks(context.now);
+    if shortage & context.refused_chunks != 0 {
+        schedule.deadline.schedule(context.now + CLAIM_REVIEW_INTERVAL);
+    }
+    let shortage =
+        shortage & !context.refused_chunks & !activity.pull.get_released_chunks(context.now);
     if !can_pull(config, context.view.local()) || shortage == 0 {
         return PullPlan::default();
     }

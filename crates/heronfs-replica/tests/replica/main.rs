@@ -6,6 +6,7 @@ mod cluster;
 mod content;
 mod drops;
 mod eviction;
+mod false_gossip;
 mod fill;
 mod gossip;
 mod lag;

@@ -11,7 +11,8 @@ use crate::fixture::{CHUNK_BYTES, TestCluster, generate_content};
 const NOT_FOUND: i32 = 3;
 
 fn list_differences(cluster: &TestCluster, names: &[&str]) -> Vec<String> {
-    let output = cluster.run(&[&["snapshot", "diff", "/data/run"], names].concat()).expect_success();
+    let output =
+        cluster.run(&[&["snapshot", "diff", "/data/run"], names].concat()).expect_success();
     let lines = String::from_utf8(output).unwrap();
     lines.lines().map(|line| Vec::from_iter(line.split_whitespace()).join(" ")).collect()
 }
@@ -21,7 +22,14 @@ fn describe_tree(cluster: &TestCluster, root: &str) -> Vec<Value> {
     let entries = cluster.run(&["ls", "-R", "--json", root]).expect_json_lines();
     let describe_entry = |entry: &Value| {
         let path = entry["path"].as_str().unwrap().strip_prefix(root);
-        json!([path, entry["type"], entry["mode"], entry["modified"], entry["blobs"], entry["target"]])
+        json!([
+            path,
+            entry["type"],
+            entry["mode"],
+            entry["modified"],
+            entry["blobs"],
+            entry["target"]
+        ])
     };
     entries.iter().map(describe_entry).collect()
 }
@@ -71,7 +79,8 @@ fn snapshot_is_compared_and_restored_also_after_the_removal_of_its_directory() {
     assert_eq!(fs::read(cluster.get_local_path("copy/changed")).unwrap(), b"changed");
     cluster.run(&["rm", "/data/run/.snap/paper/kept"]).expect_failure(DENIED, "read-only");
 
-    let restore = |name| cluster.run(&["snapshot", "restore", "--json", "/data/run", name]).expect_json();
+    let restore =
+        |name| cluster.run(&["snapshot", "restore", "--json", "/data/run", name]).expect_json();
     let summary = restore("paper");
     assert_eq!([&summary["restored_count"], &summary["removed_count"]], [7, 3]);
     assert_eq!(describe_tree(&cluster, "/data/run"), original);
@@ -84,10 +93,15 @@ fn snapshot_is_compared_and_restored_also_after_the_removal_of_its_directory() {
     let previous_state = restore("later")["previous_state"].as_str().unwrap().to_owned();
     cluster.assert_content(&format!("/data/run/.snap/{previous_state}/unsaved"), b"unsaved");
     cluster.run(&["rm", "-r", "/data/run"]).expect_success();
-    assert_eq!(cluster.run(&["snapshot", "list", "-r", "--json", "/data"]).expect_json_lines().len(), 3);
+    assert_eq!(
+        cluster.run(&["snapshot", "list", "-r", "--json", "/data"]).expect_json_lines().len(),
+        3
+    );
     assert_eq!(restore("paper")["previous_state"], Value::Null);
     assert_eq!(describe_tree(&cluster, "/data/run"), original);
-    cluster.run(&["snapshot", "restore", "/data/run", "absent"]).expect_failure(NOT_FOUND, "not found");
+    cluster
+        .run(&["snapshot", "restore", "/data/run", "absent"])
+        .expect_failure(NOT_FOUND, "not found");
 }
 
 #[test]
@@ -152,7 +166,8 @@ fn owner_grants_protects_and_purges_and_a_writer_cannot_undo_that() {
     }
     assert_eq!(as_owner("protect /data/raw --until 2100").exit_code(), Some(2));
     as_owner("protect /data/raw --until 2100-01-01").expect_success();
-    let expected = json!({"path": "/data/raw", "after_seconds": 0, "until": "2100-01-01T00:00:00Z"});
+    let expected =
+        json!({"path": "/data/raw", "after_seconds": 0, "until": "2100-01-01T00:00:00Z"});
     assert_eq!(as_writer("protect --list --json /data/raw/movie").expect_json(), expected);
     cluster.run(&["unprotect", "/data/raw"]).expect_failure(DENIED, "until 2100-01-01");
 

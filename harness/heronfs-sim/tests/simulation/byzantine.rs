@@ -73,6 +73,20 @@ fn false_claims_ranks_and_ring_gossip_cost_one_copy() {
 }
 
 #[test]
+fn failed_dial_backs_of_one_storage_peer_detach_no_peer_after_a_power_cut() {
+    let (mut cluster, files) = start_cluster(7, 1);
+    cluster.compromise_peer(BYZANTINE_ID, &[RingGossip, Absences]);
+    let peers = cluster.list_other_peers(&[BYZANTINE_ID]);
+    cluster.apply_to_each(&peers, Simulation::power_off);
+    for &host_id in &peers {
+        cluster.start_peer(host_id);
+        cluster.advance_time(20 * SECOND);
+    }
+    assert!(peers.iter().all(|&id| !cluster.get_core(id).unwrap().view().local().unreachable));
+    assert_eq!(cluster.read("0").unwrap(), Some(files[0]));
+}
+
+#[test]
 fn holder_in_the_swarm_ignores_drop_proposals() {
     let (mut cluster, files) = start_cluster(2, 2);
     cluster.compromise_peer(BYZANTINE_ID, &[DropProposals, WitnessReplies]);
