@@ -90,7 +90,13 @@ impl ClientIo {
         let attributes = Attributes::default();
         let mutation = match splice {
             Some(mut splice) => {
-                blob.copies.append(&mut splice.copies);
+                // The new blob and a reused one can be in the same pack.
+                for (segment_id, reused) in std::mem::take(&mut splice.copies) {
+                    let segment = blob.copies.entry(segment_id).or_default();
+                    segment.chunks |= reused.chunks;
+                    segment.hashes.merge(&reused.hashes);
+                    segment.holders.extend(reused.holders);
+                }
                 splice.build_commit(destination, content, attributes)
             }
             None => Mutation::Commit { destination, content, attributes },
