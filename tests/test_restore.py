@@ -268,3 +268,18 @@ def test_concurrent_restorations_both_succeed(cluster, directory, tmp_path):
     processes = [subprocess.Popen(argv, env=cluster.environment) for _ in range(2)]
     assert [process.wait(TIMEOUT_S) for process in processes] == [0, 0]
     assert len(list(directory.path.glob("tree/*/file"))) == 100
+
+
+def test_tree_that_exceeds_the_memory_limit_returns_whole(cluster, prefix, tmp_path):
+    """Its lists move to temporary files. The cache directory does not exist."""
+    source, remote = tmp_path / "source", f"/data/{prefix}"
+    for index in range(2500):
+        path = source / f"{index % 7:0250}" / f"{index:0250}"
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(str(index).encode() if index % 10 == 0 else b"")
+    cluster.run("put", "-r", source, remote)
+    time = get_time()
+    for command in ["undelete"], ["restore", "--at", time]:
+        cluster.run("rm", "-r", remote)
+        cluster.run(*command, "-r", remote, "--cache-dir", tmp_path / "missing")
+        cluster.run("check", source, f"heronfs:{remote}")

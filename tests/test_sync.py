@@ -4,6 +4,7 @@ import json
 import os
 import pty
 import random
+import re
 import shutil
 import signal
 import subprocess
@@ -160,6 +161,50 @@ def test_excluded_entries_are_neither_copied_nor_removed(trees):
     trees.cluster.run("check", trees.source, trees.remote, *options[1:])
 
 
+def test_delete_reports_a_file_whose_path_has_a_directory_with_excluded_entries(trees):
+    options = "--delete", "--exclude=*.tmp"
+    write_tree(trees.source, {"a/b.tmp": b"", "c": b""})
+    trees.upload()
+    shutil.rmtree(trees.source / "a")
+    assert (
+        trees.cluster.run("sync", trees.source, trees.remote, *options, "--dry-run").stdout == b""
+    )
+    write_tree(trees.source, {"a": b""})
+    exit_code, errors = trees.try_upload(*options)
+    assert exit_code == 1 and "source/a, whose path has an entry of another type" in errors
+    assert trees.list_files() == ["a/b.tmp", "c"]
+
+
+def test_protected_files_stop_no_other_transfer(cluster, prefix, tmp_path):
+    cluster.run("volume", "create", prefix)
+    trees = Trees(cluster, tmp_path, f"/{prefix}/raw", tmp_path)
+    write_tree(trees.source, {"changed": b"1", "gone": b"1"})
+    trees.upload()
+    cluster.run("protect", trees.remote_path, "--after", "0s")
+    (trees.source / "gone").unlink()
+    write_tree(trees.source, {"done": b""})
+    assert trees.try_upload("--delete", "--last=done")[0] == 6
+    assert trees.list_files() == ["changed", "done", "gone"]
+    write_tree(trees.source, {"changed": b"22"} | {f"new/{index}": b"" for index in range(1500)})
+    assert trees.try_upload()[0] == 6
+    assert len(trees.list_files()) == 1503
+
+
+def test_backup_from_successive_snapshots_transfers_only_the_changes(trees):
+    write_tree(trees.source, {"a/same": b"1", "a/changed": b"2", "gone": b"3"})
+    for name, expected_counts in ("first", (3, 0, 0)), ("second", (1, 1, 1)):
+        trees.upload("--delete")
+        trees.cluster.run("snapshot", "create", trees.remote_path, name)
+        expected, snapshot = read_tree(trees.source), f"{trees.remote}/.snap/{name}"
+        trees.cluster.run("rm", "-r", f"{trees.remote_path}/a")
+        result = trees.cluster.run("sync", "--json", "--delete", snapshot, trees.copy)
+        assert get_counts(json.loads(result.stdout)) == expected_counts
+        assert read_tree(trees.copy) == expected
+        trees.cluster.run("check", snapshot, trees.copy)
+        (trees.source / "gone").unlink(missing_ok=True)
+        (trees.source / "a/changed").write_bytes(b"4")
+
+
 def test_dry_run_lists_the_changes_and_makes_none(trees):
     def list_changes(source: object, destination: object) -> list[str]:
         result = trees.cluster.run("sync", "--dry-run", "--delete", source, destination)
@@ -251,6 +296,17 @@ def test_marker_is_committed_after_all_other_files(trees):
     lines = trees.cluster.run("ls", "-R", "--json", trees.remote_path).stdout.splitlines()
     paths = [entry["path"] for entry in sorted(map(json.loads, lines), key=lambda e: e["version"])]
     assert paths[-3:] == [f"{trees.remote_path}/{name}" for name in markers]
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="strace is not installed")
+def test_downloaded_marker_follows_the_fsync_of_the_directories(trees, tmp_path):
+    write_tree(trees.source, {"done": b"", "data/file": b"1"})
+    trees.upload()
+    trace = tmp_path / "trace"
+    strace = ["strace", "-f", "-y", "-e", "trace=fsync,linkat", "-o", trace]
+    argv = [*strace, BINARY, "sync", "--last=done", trees.remote, trees.copy]
+    subprocess.run(argv, env=trees.cluster.environment, check=True, timeout=TIMEOUT_S)
+    assert re.search(r'"file".*fsync\(\d+<[^>]*/data>.*"done"', trace.read_text(), re.DOTALL)
 
 
 def test_marker_is_withheld_after_a_failure(trees):

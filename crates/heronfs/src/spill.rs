@@ -1,11 +1,12 @@
 //! A sorted map in bounded memory, for the commands on trees of any size.
 
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::marker::PhantomData;
 use std::ops::{Bound, Range};
 use std::path::PathBuf;
 use std::sync::OnceLock;
-use std::{env, iter};
+use std::{env, io, iter};
 
 use anyhow::Context as _;
 use heronfs_proto::codec::{decode_message, encode_message};
@@ -27,20 +28,22 @@ const TABLE: TableDefinition<&[u8], &[u8]> = TableDefinition::new("items");
 
 static DIRECTORY: OnceLock<PathBuf> = OnceLock::new();
 
-/// Puts the temporary files into `directory`, instead of `$TMPDIR` or `/var/tmp`.
+/// Puts the temporary files into `directory` if it is writable, instead of `$TMPDIR` or `/var/tmp`.
 pub fn set_directory(directory: PathBuf) {
     DIRECTORY.get_or_init(|| directory);
 }
 
-fn get_directory() -> &'static PathBuf {
-    DIRECTORY.get_or_init(|| env::var_os("TMPDIR").unwrap_or("/var/tmp".into()).into())
+fn create_temporary_file() -> io::Result<File> {
+    let directories =
+        DIRECTORY.get().cloned().into_iter().chain(env::var_os("TMPDIR").map(Into::into));
+    let file = directories.filter_map(|directory| tempfile::tempfile_in(directory).ok()).next();
+    file.map_or_else(|| tempfile::tempfile_in("/var/tmp"), Ok)
 }
 
 /// Like a failed allocation, a failure of a temporary file ends the process.
 fn exit_on_error<T>(result: anyhow::Result<T>) -> T {
-    let describe_failure =
-        || format!("cannot use a temporary file in {}; see --cache-dir", get_directory().display());
-    result.with_context(describe_failure).unwrap_or_else(|error| exit_with_result(Err(error)))
+    let result = result.context("cannot use a temporary file in --cache-dir, $TMPDIR or /var/tmp");
+    result.unwrap_or_else(|error| exit_with_result(Err(error)))
 }
 
 /// A key whose encoding sorts as the key does.
@@ -150,8 +153,7 @@ struct TemporaryTable {
 
 impl TemporaryTable {
     fn create() -> anyhow::Result<Self> {
-        let file = tempfile::tempfile_in(get_directory())?;
-        let backend = redb::backends::FileBackend::new(file);
+        let backend = redb::backends::FileBackend::new(create_temporary_file()?);
         let mut builder = Database::builder();
         let database = builder.set_cache_size(MAX_MEMORY_BYTES).create_with_backend(backend)?;
         Ok(Self { transaction: database.begin_write()?, _database: database })

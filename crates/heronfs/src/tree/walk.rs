@@ -28,6 +28,8 @@ pub struct WalkOptions {
 pub enum Step {
     /// The entries.
     Pair(Pair),
+    /// The entry and its descendants are excluded.
+    Excluded(EntryKey),
     /// The source's entry was removed or renamed during the walk. Its descendants are omitted.
     Vanished(EntryKey),
     /// An entry is unreadable in one tree. It and its descendants are omitted from both.
@@ -96,7 +98,7 @@ impl TreeWalk {
             };
             let is_present = [source_key, destination_key].map(|it| it == Some(&key));
             let step = match self.options.excluded.find_match(&key) {
-                Some(_) => None,
+                Some(_) => Some(Step::Excluded(key.clone())),
                 None => {
                     self.read_pair(&key, is_present).unwrap_or_else(|it| Some(Step::Failure(it)))
                 }
@@ -157,15 +159,17 @@ pub fn stream_pairs(
     let task = spawn_blocking(move || {
         let mut walk = TreeWalk::open(&client, &source, destination.as_ref(), options)?;
         let convert_step = |step| match step {
-            Step::Pair(pair) => Ok(pair),
+            Step::Pair(pair) => Some(Ok(pair)),
+            Step::Excluded(_) => None,
             Step::Vanished(key) => {
-                Err(anyhow!("{} has vanished", source.get_location().describe_path(&key)))
+                Some(Err(anyhow!("{} has vanished", source.get_location().describe_path(&key))))
             }
-            Step::Failure(error) => Err(error),
+            Step::Failure(error) => Some(Err(error)),
         };
         loop {
-            let steps = iter::from_fn(|| walk.take_step().transpose()).take(BATCH_LENGTH);
-            let batch: Vec<_> = steps.map(|it| it.map(convert_step)).collect::<Result<_, _>>()?;
+            let steps = iter::from_fn(|| walk.take_step().transpose());
+            let pairs = steps.filter_map(|step| step.map(convert_step).transpose());
+            let batch: Vec<_> = pairs.take(BATCH_LENGTH).collect::<Result<_, _>>()?;
             if batch.is_empty() || sender.blocking_send(batch).is_err() {
                 return Ok(());
             }

@@ -222,6 +222,10 @@ impl Downloader {
             return result.with_context(|| format!("cannot remove {}", local.display()));
         };
         let relative_path = key.to_text()?.to_owned();
+        if action == Action::SyncDirectory {
+            let sync_directory = move || tree.root.open_descendant(&relative_path)?.sync_entries();
+            return write_locally(&local, sync_directory).await.map(|()| ItemOutcome::Directory);
+        }
         if let Action::FinishDirectory { descendant_count } = action {
             // Concurrent calls of fsync share the commits of the file system's journal.
             let finish_directory = move || {

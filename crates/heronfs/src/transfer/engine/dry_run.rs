@@ -54,7 +54,7 @@ impl DryRun {
     /// Returns the name of the change that `job` would make.
     async fn describe_job(&self, Job { action, pair }: &Job) -> anyhow::Result<Option<&str>> {
         Ok(match (action, &pair.source, pair.destination.as_ref().zip(self.destination.as_ref())) {
-            (Action::FinishDirectory { .. }, ..) => None,
+            (Action::SyncDirectory | Action::FinishDirectory { .. }, ..) => None,
             (_, None, _) => Some("remove"),
             (_, _, None) => Some("create"),
             (Action::Compare, Some(source), Some((destination, root))) => {

@@ -4,6 +4,7 @@
 //! difference, which a [`Target`] runs meanwhile. Removals, markers and the attributes of directories
 //! wait in temporary maps until all those jobs have ended.
 
+mod completion;
 mod download;
 mod dry_run;
 mod mount_points;
@@ -11,25 +12,25 @@ mod observations;
 mod planner;
 mod upload;
 
-use std::iter;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{anyhow, ensure};
+use anyhow::anyhow;
+use futures::StreamExt;
 use futures::stream::{self, LocalBoxStream};
-use futures::{Stream, StreamExt};
 use heronfs_client::Client;
 use heronfs_proto::path::RemotePath;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 
+use self::completion::{Completion, PassOutcome};
 use self::download::Downloader;
 use self::dry_run::DryRun;
 use self::mount_points::MountPoints;
 use self::observations::Observations;
-use self::planner::{PassPlan, Planner};
+use self::planner::Planner;
 use self::upload::Uploader;
 use super::{ItemOutcome, TransferSummary};
 use crate::output::{escape_text, print_message};
@@ -76,6 +77,8 @@ enum Action {
     Compare,
     SetAttributes,
     Remove,
+    /// Make the names in a directory durable, before a marker or a removal relies on them.
+    SyncDirectory,
     /// Set the attributes of a directory, whose entries no longer change.
     FinishDirectory {
         /// The number of its descendants that are known to be copies.
@@ -166,6 +169,11 @@ impl TreeTransfer {
             }
         }
         outcome.notices.iter().for_each(|notice| print_message(escape_text(notice)));
+        if outcome.needs_another_pass && summary.deferred_count > 0 && !summary.has_failures() {
+            let count = summary.deferred_count;
+            let error = anyhow!("{count} entries are still deferred after {MAX_PASS_COUNT} passes");
+            summary.add_all(stream::iter([Err(error)])).await?;
+        }
         Ok(summary)
     }
 
@@ -215,118 +223,11 @@ impl TreeTransfer {
         summary.add_all(stream::select_all([outcomes, errors.boxed_local()])).await?;
         let plan = planning.await??;
         summary.skipped_count += if counts_skipped_files { plan.skipped_count } else { 0 };
-        let mut pass = Pass { endpoints: &endpoints, summary, progress, plan };
-        let mut notices = std::mem::take(&mut pass.plan.notices);
-        notices.extend(pass.remove_extra_entries(&self.client).await?);
-        notices.extend(pass.write_markers().await?);
-        pass.finish_directories().await?;
+        let completion = Completion { endpoints: &endpoints, summary, progress, plan };
+        let mut outcome = completion.complete_pass(&self.client).await?;
+        self.observations = std::mem::take(&mut outcome.observations).into();
         // A file that waits for its comparison has an observation.
-        (self.observations, self.options.compares_content) = (pass.plan.observations.into(), false);
-        pass.summary.deferred_count += pass.plan.deferred_count;
-        Ok(PassOutcome { needs_another_pass: pass.plan.needs_another_pass, notices })
-    }
-}
-
-#[derive(Default)]
-struct PassOutcome {
-    needs_another_pass: bool,
-    notices: Vec<String>,
-}
-
-/// The part of a pass that follows a complete walk.
-struct Pass<'a> {
-    endpoints: &'a Endpoints,
-    summary: &'a mut TransferSummary,
-    progress: &'a TransferProgress,
-    plan: PassPlan,
-}
-
-impl Pass<'_> {
-    async fn run_jobs(&mut self, jobs: impl Stream<Item = Job>) -> anyhow::Result<()> {
-        self.summary
-            .add_all(self.endpoints.target.run_jobs(jobs.boxed_local(), self.progress))
-            .await
-    }
-
-    /// Runs `jobs`, which are sorted by their ranks. Each rank waits for the previous one, and is
-    /// omitted if `is_blocked` by then. Returns the number of omitted jobs.
-    async fn run_ranked_jobs(
-        &mut self,
-        jobs: impl Iterator<Item = (u64, Job)>,
-        is_blocked: impl Fn(&TransferSummary) -> bool,
-    ) -> anyhow::Result<usize> {
-        let mut jobs = jobs.peekable();
-        while let Some(&(rank, _)) = jobs.peek().filter(|_| !is_blocked(self.summary)) {
-            let ranked_jobs = iter::from_fn(|| Some(jobs.next_if(|it| it.0 == rank)?.1));
-            self.run_jobs(stream::iter(ranked_jobs)).await?;
-        }
-        Ok(jobs.count())
-    }
-
-    /// Fails if the source may be other than the tree that the user means.
-    async fn verify_source(&self, client: &Client) -> anyhow::Result<()> {
-        let source = &self.endpoints.source;
-        let location = source.get_location();
-        ensure!(self.plan.has_source_file, "{location} has no file, like an unmounted disk");
-        ensure!(
-            location.open_tree(client).await?.is_same_directory(source)?,
-            "{location} was replaced or unmounted meanwhile"
-        );
-        Ok(())
-    }
-
-    async fn remove_extra_entries(&mut self, client: &Client) -> anyhow::Result<Option<String>> {
-        let removals = std::mem::take(&mut self.plan.removals);
-        if self.plan.extra_count == 0 {
-            return Ok(None);
-        }
-        let describe_refusal = || format!("--delete keeps {} entries", self.plan.extra_count);
-        if self.summary.has_failures() {
-            return Ok(Some(format!("{}, because an entry has failed", describe_refusal())));
-        }
-        if let Err(error) = self.verify_source(client).await {
-            let error = anyhow!(error).context(describe_refusal());
-            return self.summary.add_all(stream::iter([Err(error)])).await.map(|()| None);
-        }
-        let jobs = (removals.into_items())
-            .map(|((rank, _), pair)| (rank, Job { action: Action::Remove, pair }));
-        self.run_ranked_jobs(jobs, |_| false).await.map(|_| None)
-    }
-
-    async fn write_markers(&mut self) -> anyhow::Result<Option<String>> {
-        let (markers, pending) =
-            (std::mem::take(&mut self.plan.markers), std::mem::take(&mut self.plan.pending_files));
-        let mut withheld_count = self.plan.unconfirmed_marker_count;
-        let mut observations = std::mem::take(&mut self.plan.observations);
-        let jobs = markers.into_items().map(|((rank, _), job)| (rank, job)).filter(|(_, job)| {
-            let is_blocked = pending.blocks_marker(&job.pair.key, &job.get_source().state);
-            withheld_count += usize::from(is_blocked);
-            if !is_blocked {
-                observations.remove(&job.pair.key);
-            }
-            !is_blocked
-        });
-        let is_blocked = |it: &TransferSummary| it.has_failures() || it.deferred_count > 0;
-        let omitted_count = self.run_ranked_jobs(jobs, is_blocked).await?;
-        withheld_count += omitted_count;
-        self.plan.observations = observations;
-        self.plan.deferred_count += (withheld_count - self.plan.unconfirmed_marker_count) as u64;
-        let has_failures = self.summary.has_failures();
-        let cause = if has_failures { "an entry has failed" } else { "other files are incomplete" };
-        let is_reported = has_failures || withheld_count > self.plan.unconfirmed_marker_count;
-        Ok((is_reported && withheld_count > 0)
-            .then(|| format!("--last withholds {withheld_count} files, because {cause}")))
-    }
-
-    /// A write changes the time of its directory, so this comes last.
-    async fn finish_directories(&mut self) -> anyhow::Result<()> {
-        let is_complete = !self.summary.has_failures();
-        let jobs = std::mem::take(&mut self.plan.directories).into_items().map(|(_, mut job)| {
-            if !is_complete {
-                job.action = Action::FinishDirectory { descendant_count: None };
-            }
-            job
-        });
-        self.run_jobs(stream::iter(jobs)).await
+        self.options.compares_content = false;
+        Ok(outcome)
     }
 }

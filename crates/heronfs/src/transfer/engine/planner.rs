@@ -18,7 +18,7 @@ use crate::tree::{EntryKey, Node, NodeKind, Pair, Step, TreeWalk, WalkOptions};
 /// `--watch` observes a file for this long, or for a shorter `--min-age`, even if its modification
 /// time is old: a copy can set that time while it grows, and a file server's clock can be late.
 const MAX_OBSERVATION_TIME: Duration = Duration::from_secs(30);
-/// A pass names this many of the files that are open for writing.
+/// A pass names this many of the entries that it defers for another cause than their age.
 const MAX_NOTICE_COUNT: usize = 10;
 
 /// What remains to be done after the walk.
@@ -58,6 +58,8 @@ pub struct Planner {
     jobs: Sender<anyhow::Result<Job>>,
     progress: Weak<TransferProgress>,
     directories: Vec<OpenDirectory>,
+    /// The directories below those that the source lacks, and that have no excluded entry so far.
+    extra_directories: Vec<Pair>,
     plan: PassPlan,
 }
 
@@ -82,6 +84,7 @@ impl Planner {
             jobs,
             progress,
             directories: Vec::new(),
+            extra_directories: Vec::new(),
             plan: PassPlan::default(),
         }
     }
@@ -109,6 +112,10 @@ impl Planner {
             ensure!(!self.jobs.is_closed(), "the transfer has ended");
             match step {
                 Step::Pair(pair) => self.plan_pair(pair, &mut walk)?,
+                Step::Excluded(key) => {
+                    self.leave_directories(&key);
+                    self.extra_directories.clear();
+                }
                 Step::Vanished(key) => {
                     self.plan.pending_files.insert(&key, None);
                     self.plan.needs_another_pass |= !self.options.markers.is_empty();
@@ -116,9 +123,8 @@ impl Planner {
                 Step::Failure(error) => self.send_job(Err(error)),
             }
         }
-        while !self.directories.is_empty() {
-            self.leave_directory();
-        }
+        self.leave_directories(&EntryKey::default());
+        self.leave_directory();
         Ok(self.plan)
     }
 
@@ -139,9 +145,7 @@ impl Planner {
     }
 
     fn plan_pair(&mut self, pair: Pair, walk: &mut TreeWalk) -> anyhow::Result<()> {
-        while self.directories.last().is_some_and(|it| !pair.key.is_within(&it.pair.key)) {
-            self.leave_directory();
-        }
+        self.leave_directories(&pair.key);
         self.progress.upgrade().inspect(|progress| progress.count_entry());
         if let Err(error) = self.validate_pair(&pair) {
             walk.skip_entry(&pair.key);
@@ -149,7 +153,10 @@ impl Planner {
             return Ok(());
         }
         let Some(source) = &pair.source else {
-            self.plan_removal(pair);
+            match pair.key.is_directory() {
+                true => self.extra_directories.push(pair),
+                false => self.plan_removal(pair),
+            }
             return Ok(());
         };
         self.plan.has_source_file |= !pair.key.is_directory();
@@ -162,6 +169,7 @@ impl Planner {
             // The path is free after the removals. The skipped tree may have the only files.
             walk.skip_entry(&pair.key);
             self.plan.pending_files.insert(&pair.key, Some(source.state.changed));
+            self.add_notice(&pair.key, "whose path has an entry of another type in the copy");
             self.plan.deferred_count += 1;
             (self.plan.has_source_file, self.plan.needs_another_pass) = (true, true);
         } else if pair.key.is_directory() {
@@ -209,6 +217,23 @@ impl Planner {
         if self.endpoints.target.prepare_directory(&directory.pair) {
             let pair = directory.pair.clone();
             self.send_job(Ok(Job { action: Action::Write, pair }));
+        }
+    }
+
+    /// Leaves the directories that do not contain `key`.
+    fn leave_directories(&mut self, key: &EntryKey) {
+        while let Some(pair) = self.extra_directories.pop_if(|it| !key.is_within(&it.key)) {
+            self.plan_removal(pair);
+        }
+        while self.directories.last().is_some_and(|it| !key.is_within(&it.pair.key)) {
+            self.leave_directory();
+        }
+    }
+
+    fn add_notice(&mut self, key: &EntryKey, cause: &str) {
+        if self.plan.notices.len() < MAX_NOTICE_COUNT {
+            let path = self.endpoints.source.get_location().describe_path(key);
+            self.plan.notices.push(format!("deferring {path}, {cause}"));
         }
     }
 
@@ -292,10 +317,7 @@ impl Planner {
             && file.kind == NodeKind::File
             && path.is_some_and(|it| it.is_open_for_writing())
         {
-            if self.plan.notices.len() < MAX_NOTICE_COUNT {
-                let path = self.endpoints.source.get_location().describe_path(key);
-                self.plan.notices.push(format!("deferring {path}, which is open for writing"));
-            }
+            self.add_notice(key, "which is open for writing");
             return false;
         }
         is_stable

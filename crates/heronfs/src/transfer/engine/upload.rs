@@ -164,6 +164,7 @@ impl Uploader {
                 Ok(build_attribute_change(path, get_entry(), get_attributes(job.get_source())))
             }
             Action::Remove => Ok(Box::pin(self.remove_entry(path, get_entry())).await?),
+            Action::SyncDirectory => Ok(Change::None(ItemOutcome::Directory)),
             Action::FinishDirectory { .. } => {
                 let entry = match job.pair.get_entry() {
                     Some(entry) => Some(entry.clone()),
