@@ -84,6 +84,13 @@ pub fn list_index_requests() -> Vec<IndexRequest> {
             mode: RemoveMode::Recursive,
             command_id: None,
         },
+        Mutation::ReplaceBlob {
+            blob_id: build_blob_id(1),
+            manifest: BlobManifest {
+                key: Some(heronfs_proto::index::BlobKey([1; 32])),
+                ..build_content(3).blobs.remove(0)
+            },
+        },
         Mutation::Grant { user: "u2".into(), access: Access::Write },
         Mutation::SetQuota(Some(250)),
         Mutation::SetRetention(std::time::Duration::from_secs(100)),
@@ -99,6 +106,7 @@ pub fn list_index_requests() -> Vec<IndexRequest> {
             limit: 2,
         },
         Query::ListVersions { path: file(), is_recursive: true, start_after: None, limit: 2 },
+        Query::ListPlaintextBlobs { start_after: None },
         Query::GetBlobStatuses(vec![build_blob_id(2)]),
     ];
     let uploads = [

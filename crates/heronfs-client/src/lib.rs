@@ -75,8 +75,8 @@ mod unsettled_requests;
 mod write;
 
 pub use admin::{
-    CopyCache, FileHealth, FsckSummary, MemberStatus, PeerRelease, RecoveryOutcome, RingCrawl,
-    UpgradeStatus,
+    Conversion, CopyCache, ExportReader, FileHealth, FsckSummary, MemberStatus, PeerRelease,
+    RecoveryOutcome, RingCrawl, UpgradeStatus,
 };
 pub use client::Client;
 pub use config::{ClientConfig, DEFAULT_TIMEOUT, Sharing};

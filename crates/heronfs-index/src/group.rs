@@ -1,6 +1,7 @@
 //! One index group on one peer, whether or not the peer currently takes part in Raft.
 
 mod administration;
+mod backup;
 mod deletion;
 mod kept_copy;
 mod lifecycle;
@@ -18,6 +19,7 @@ use heronfs_proto::ring::PeerInfo;
 use heronfs_proto::{BootTime, Contact, Identity, PeerId, VolumeId};
 
 use self::administration::PendingFounderReservation;
+use self::backup::Transfer;
 use crate::context::{Context, Host, Sender};
 use crate::database::StorageResult;
 use crate::history::EarlyPoll;
@@ -59,6 +61,7 @@ pub(crate) struct Group {
     /// Present while a recovery polls this peer that has done so since before the peer caught up.
     early_poll: Option<EarlyPoll>,
     reservations: Vec<PendingFounderReservation>,
+    transfer: Option<Transfer>,
     has_no_replacement: bool,
     last_deletion_check: BootTime,
     next_copy_check: BootTime,
@@ -83,6 +86,7 @@ impl Group {
             unanswered_seal: None,
             early_poll: None,
             reservations: Vec::new(),
+            transfer: None,
             has_no_replacement: false,
             last_deletion_check: host.now,
             next_copy_check: host.now,
@@ -100,6 +104,7 @@ impl Group {
     pub(crate) fn shut_down(&mut self, host: &mut Host, reason: &str) {
         self.requests.fail_all(host, reason);
         self.reservations.drain(..).for_each(|reservation| reservation.send_failure(host, reason));
+        self.end_transfer(host, reason);
         if let Some(recovery) = self.recovery.take() {
             recovery.finish(host, GroupResponse::Unavailable(reason.to_owned()));
         }
@@ -242,6 +247,7 @@ impl Group {
     /// which saves a pass over the group for each batch of queries.
     pub(crate) fn answer_queries(&mut self, context: &mut Context) -> bool {
         self.requests.answer_finished_batch(context, self.get_leader(context.now).is_some())
+            && self.transfer.is_none()
     }
 
     /// Passes on the results of the commands that the database has applied.
@@ -268,6 +274,7 @@ impl Group {
         self.poll_applied(context)?;
         self.answer_founder_reservations(context);
         self.send_promise(context);
+        self.advance_transfer(context);
         let needs_leader = self.requests.needs_leader() || self.is_handover_pending;
         if let Some(instance) = &mut self.instance {
             let lateness = self.deadline.map_or(Duration::ZERO, |deadline| context.now - deadline);

@@ -528,6 +528,9 @@ impl IndexService {
         {
             self.create_group(volume_id);
         }
+        if let GroupRequest::ImportRecords(page) = &request {
+            self.create_group(page.summary.group_id);
+        }
         let result = self.update_group(request.ring_key(), |group, context| {
             group.handle_group_request(context, token, identity, request)
         });

@@ -21,7 +21,7 @@ use heronfs_proto::consensus::{
     TARGET_VOTER_COUNT,
 };
 use heronfs_proto::index::{DeletedVolume, MAX_PAGE_LENGTH, Query, Reply, UnixTime};
-use heronfs_proto::{Identity, PeerId, RingKey, Role, VolumeId};
+use heronfs_proto::{Contact, Identity, PeerId, RingKey, Role, VolumeId};
 use redb::ReadTransaction;
 use serde::{Deserialize, Serialize};
 
@@ -568,11 +568,32 @@ impl Store {
             return Ok(());
         }
         self.clear_spare_slot(database)?;
-        let (namespace, position) = (self.get_spare_namespace(), configuration.position);
+        let namespace = self.get_spare_namespace();
         database.write(move |transaction| {
             namespace.initialize(transaction, &genesis)?;
             predecessor.map_or(Ok(()), |it| namespace.continue_after(transaction, it))
         })?;
+        self.install_spare_slot(database, configuration)
+    }
+
+    /// Makes the export in the spare slot, which ends at `position`, the state of its only voter `local`.
+    pub(crate) fn install_import(
+        &mut self,
+        database: &Database,
+        position: LogPosition,
+        local: Contact,
+    ) -> StorageResult {
+        self.record.promised = self.record.promised.max(Generation::from_term(position.term));
+        let voters = [(MemberId(1), local)].into();
+        self.install_spare_slot(database, Configuration { position, voters, ..Default::default() })
+    }
+
+    fn install_spare_slot(
+        &mut self,
+        database: &Database,
+        configuration: Configuration,
+    ) -> StorageResult {
+        let position = configuration.position;
         self.switch_to_spare_slot(database)?;
         self.reset(database, position, Some(configuration))?;
         let summary = self.request_summary(database, self.get_namespace(), position.index);

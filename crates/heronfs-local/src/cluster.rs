@@ -207,7 +207,8 @@ impl LocalCluster {
         Ok(table)
     }
 
-    pub(crate) fn options(&self) -> &ClusterOptions {
+    /// Returns the settings.
+    pub fn options(&self) -> &ClusterOptions {
         &self.options
     }
 

@@ -138,6 +138,7 @@ impl<T: Table> State<T> {
                 self.check_root_group()?;
                 check_role(identity, &[Role::Admin, Role::Peer])
             }
+            Query::ListPlaintextBlobs { .. } => check_role(identity, &[Role::Admin]),
             Query::GetBlobStatuses(_) => check_role(identity, &[Role::Admin, Role::Peer]),
             Query::GetSegmentHashes(_) if identity.role == Role::Peer => Ok(()),
             _ => self.check_access(identity, Access::Read),
@@ -182,7 +183,10 @@ impl<T: Table> State<T> {
             | Mutation::DeleteSnapshot { .. }
             | Mutation::SetProtection { .. }
             | Mutation::Purge { .. } => self.check_owner(identity),
-            Mutation::SetQuota(_) | Mutation::ContinueAfter(_) | Mutation::ConfirmRecovery => {
+            Mutation::SetQuota(_)
+            | Mutation::ContinueAfter(_)
+            | Mutation::ReplaceBlob { .. }
+            | Mutation::ConfirmRecovery => {
                 self.check_open()?;
                 check_role(identity, &[Role::Admin])
             }
@@ -210,6 +214,9 @@ impl<T: Table> State<T> {
             )?,
             result => result,
         };
+        if let Ok(reply) = &mut result {
+            self.substitute_reply(reply)?;
+        }
         match &mut result {
             Ok(Reply::Outcomes(outcomes)) => {
                 for error in outcomes.iter_mut().filter_map(|outcome| outcome.as_mut().err()) {

@@ -21,11 +21,21 @@ use crate::state::{State, Table, WritableState};
 use crate::validation::validate_etag;
 
 impl<T: Table> State<T> {
-    fn find_blob(&self, blob_id: BlobId) -> Result<Option<BlobRecord>> {
+    pub fn find_blob(&self, blob_id: BlobId) -> Result<Option<BlobRecord>> {
         if blob_id.volume_id != self.get_volume()?.volume_id {
             return Ok(None);
         }
         Ok(self.get(&keys::blob(blob_id))?)
+    }
+
+    /// Like [`Self::find_blob`], without a replaced blob whose record only counts references.
+    fn find_stored_blob(&self, blob_id: BlobId) -> Result<Option<BlobRecord>> {
+        Ok(match self.find_blob(blob_id)? {
+            Some(BlobRecord::Live { key: None, .. }) if self.is_original_discarded(blob_id)? => {
+                None
+            }
+            record => record,
+        })
     }
 
     /// Returns the length and the reference count of a blob that a version or a part refers to.
@@ -64,7 +74,7 @@ impl<T: Table> State<T> {
                 .get(&blob_id.epoch)
                 .is_some_and(|&blobs| counted_id.sequence < blobs.into());
         let is_suspended = header.is_reclaim_suspended && blob_id.epoch != header.epoch;
-        Ok(match self.find_blob(blob_id)? {
+        Ok(match self.find_stored_blob(blob_id)? {
             Some(BlobRecord::Pending(_)) => BlobStatus::Pending,
             Some(BlobRecord::Live { .. }) => BlobStatus::Live,
             None if is_allocated && !is_suspended && !self.is_skipped(counted_id)? => {
@@ -91,7 +101,7 @@ impl<T: Table> State<T> {
         blob_id: BlobId,
         chunk_range: Range<u32>,
     ) -> Result<ChunkHashes> {
-        let Some(BlobRecord::Live { length, .. }) = self.find_blob(blob_id)? else {
+        let Some(BlobRecord::Live { length, .. }) = self.find_stored_blob(blob_id)? else {
             return Err(IndexError::NoSuchBlob(blob_id).into());
         };
         let first_chunk_index = chunk_range.start;
@@ -320,15 +330,21 @@ impl WritableState<'_> {
             return self.set_reference_count(blob_id, count - 1);
         }
         self.header.usage.stored_bytes -= length;
+        self.destroy_replacement(blob_id)?;
         self.destroy_blob(blob_id)
     }
 
-    pub fn destroy_blob(&mut self, blob_id: BlobId) -> Result<()> {
+    pub fn delete_chunk_hashes(&mut self, blob_id: BlobId) -> Result<()> {
         while let Some((key, _)) = self.get_first(keys::hash_pages(blob_id))? {
             self.delete(key)?;
             self.spend_work(1);
         }
         self.spend_work(1);
+        Ok(())
+    }
+
+    pub fn destroy_blob(&mut self, blob_id: BlobId) -> Result<()> {
+        self.delete_chunk_hashes(blob_id)?;
         self.release_quota_reservation(blob_id, u64::MAX)?;
         Ok(self.delete(keys::blob(blob_id))?)
     }

@@ -72,12 +72,17 @@ impl<T: Table> State<T> {
         Ok(slices.map(|(_, slice)| slice).collect())
     }
 
-    /// Returns the unsigned capability to read `entry`.
+    /// Returns the unsigned capability to read `entry`, whose blobs are substituted.
     pub fn draft_capability(&self, entry: &Entry) -> Result<Capability, StorageError> {
         let mut restrictions = Vec::new();
         if matches!(entry.kind, EntryKind::SplicedFile { .. }) {
             for blob in &entry.blobs {
-                restrictions.extend(self.find_block_restriction(blob.blob_id)?);
+                let counted_id = blob.original_id.unwrap_or(blob.blob_id);
+                let Some(restriction) = self.find_block_restriction(counted_id)? else { continue };
+                let blob_ids = self.list_readable_ids(blob)?.into_iter();
+                restrictions.extend(
+                    blob_ids.map(|blob_id| BlockRestriction { blob_id, ..restriction.clone() }),
+                );
             }
         }
         Ok(Capability::from_restrictions(&restrictions))

@@ -18,6 +18,7 @@ use crate::previous_contents::PreviousContent;
 use crate::records::{
     BlobRecord, Header, HoldRecord, IndexTime, MultipartRecord, Node, OutcomeAge, PartRecord,
 };
+use crate::replacements::Replacement;
 
 /// The key, or a prefix of the keys, of values of type `V`.
 pub(crate) struct Key<V> {
@@ -137,8 +138,35 @@ pub(crate) fn rename(time: UnixTime, id: u64) -> QueueKey<RenameRecord> {
     renames().with_number(time.0.abs_diff(i64::MIN)).with_number(id)
 }
 
+pub(crate) fn blobs() -> Key<BlobRecord> {
+    from_tag(5)
+}
+
 pub(crate) fn blob(blob_id: BlobId) -> Key<BlobRecord> {
-    from_tag(5).with_blob(blob_id)
+    blobs().with_blob(blob_id)
+}
+
+/// Returns the blob of `key`, which [`blob`] has built.
+pub(crate) fn parse_blob_id(volume_id: VolumeId, key: &Key<BlobRecord>) -> BlobId {
+    let number = u128::from_be_bytes(*key.bytes.last_chunk().expect("an ID follows the tag"));
+    BlobId { volume_id, epoch: (number >> 64) as u64, sequence: number as u64 }
+}
+
+pub(crate) fn replacements() -> Key<Replacement> {
+    from_tag(140)
+}
+
+pub(crate) fn replacement(original_id: BlobId) -> Key<Replacement> {
+    replacements().with_blob(original_id)
+}
+
+/// The replaced blobs whose chunks are still kept, by the time of their replacement.
+pub(crate) fn original_queue() -> QueueKey<BlobId> {
+    from_tag(141)
+}
+
+pub(crate) fn original_item(replaced: IndexTime, original_id: BlobId) -> QueueKey<BlobId> {
+    original_queue().with_number(replaced.0).with_blob(original_id)
 }
 
 pub(crate) fn hash_pages(blob_id: BlobId) -> Key<Vec<Hash>> {

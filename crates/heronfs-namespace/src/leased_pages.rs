@@ -56,7 +56,8 @@ impl<T: Table> State<T> {
         })
     }
 
-    fn lease_child(&self, entry: Entry) -> Result<LeasedChild> {
+    fn lease_child(&self, mut entry: Entry) -> Result<LeasedChild> {
+        self.substitute_blobs(&mut entry.blobs)?;
         if !entry.is_opened_by_lease(self.get_volume()?.chunk_size) {
             return Ok(LeasedChild::Entry(entry));
         }

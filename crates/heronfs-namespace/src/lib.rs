@@ -37,6 +37,7 @@ mod quota;
 mod records;
 mod removal;
 mod renames;
+mod replacements;
 mod requests;
 mod retention;
 mod root;
@@ -60,7 +61,7 @@ use serde::{Deserialize, Serialize};
 pub use crate::changes::{Changes, Prediction, Redirection};
 pub use crate::command::{Command, Operation, Proposer, ReplayRules};
 pub use crate::error::StorageError;
-pub use crate::snapshot::SnapshotPage;
+pub use crate::snapshot::{PageValidator, SnapshotPage};
 use crate::state::{RawBytes, State};
 pub use crate::validation::validate_request;
 

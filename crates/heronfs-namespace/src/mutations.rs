@@ -125,6 +125,9 @@ impl WritableState<'_> {
             Mutation::ReleaseSpace { bytes } => {
                 self.release_space(self.header.usage.stored_bytes.saturating_sub(*bytes)).and(DONE)
             }
+            Mutation::ReplaceBlob { blob_id, manifest } => {
+                self.replace_blob(owner, *blob_id, manifest).and(DONE)
+            }
             Mutation::ConfirmRecovery => {
                 self.confirm_recovery()?;
                 DONE

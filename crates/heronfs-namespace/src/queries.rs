@@ -64,15 +64,12 @@ impl<T: Table> State<T> {
                 Reply::ChunkHashes(self.read_chunk_hashes(*blob_id, chunk_range.clone())?)
             }
             Query::Renew(version) => match self.find_readable_version(identity.key_id, *version)? {
-                Some((entry, status)) => Reply::Renewed {
-                    status,
-                    blob_ids: entry.blobs.iter().map(|blob| blob.blob_id).collect(),
-                    capability: self.draft_capability(&entry)?,
-                },
+                Some((entry, status)) => self.renew_version(entry, status)?,
                 None => Reply::Renewed {
                     status: VersionStatus::Dead,
                     blob_ids: Vec::new(),
                     capability: Capability::default(),
+                    replacements: Vec::new(),
                 },
             },
             Query::GetVersionStatuses(versions) => {
@@ -148,6 +145,9 @@ impl<T: Table> State<T> {
             Query::CheckChange { path, time } => {
                 self.check_change(path, *time).map(|()| Reply::Done)?
             }
+            Query::ListPlaintextBlobs { start_after } => {
+                Reply::PlaintextBlobs(self.list_plaintext_blobs(*start_after)?)
+            }
             Query::GetVolumeInfo => Reply::VolumeInfo(self.get_volume_info(identity)?),
             Query::ListParts { path, upload_id, start_after, limit } => {
                 Reply::Parts(self.list_parts(path, *upload_id, *start_after, *limit)?)
@@ -176,8 +176,20 @@ impl<T: Table> State<T> {
         })
     }
 
+    fn renew_version(&self, mut entry: Entry, status: VersionStatus) -> Result<Reply> {
+        self.substitute_blobs(&mut entry.blobs)?;
+        let mut blob_ids = Vec::new();
+        for blob in &entry.blobs {
+            blob_ids.extend(self.list_readable_ids(blob)?);
+        }
+        let (capability, replacements) =
+            (self.draft_capability(&entry)?, self.list_replacements(&entry.blobs)?);
+        Ok(Reply::Renewed { status, blob_ids, capability, replacements })
+    }
+
     fn stat_or_open(&self, path: &VolumePath, reader_level: FeatureLevel) -> Result<Reply> {
-        let entry = self.resolve_version(path, None)?.entry;
+        let mut entry = self.resolve_version(path, None)?.entry;
+        self.substitute_blobs(&mut entry.blobs)?;
         let is_small = entry.is_file() && entry.size <= self.get_volume()?.chunk_size.bytes();
         Ok(if is_small && entry.get_required_reader_level() <= reader_level {
             Reply::Opened(self.open_version(path, None, &(0..entry.size), reader_level)?)
@@ -193,7 +205,8 @@ impl<T: Table> State<T> {
         range: &Range<u64>,
         reader_level: FeatureLevel,
     ) -> Result<Opened> {
-        let node = self.resolve_version(path, version)?;
+        let mut node = self.resolve_version(path, version)?;
+        self.substitute_blobs(&mut node.entry.blobs)?;
         match node.entry.kind {
             EntryKind::File | EntryKind::SplicedFile { .. } => {}
             EntryKind::Directory => return Err(self.refuse(IndexError::IsADirectory, path)),
@@ -203,7 +216,7 @@ impl<T: Table> State<T> {
         self.open_node(node, range)
     }
 
-    /// Opens the file `node` with the hashes of the first chunks in `range`.
+    /// Opens the file `node`, whose blobs are substituted, with the hashes of the first chunks in `range`.
     pub fn open_node(&self, node: Node, range: &Range<u64>) -> Result<Opened> {
         let (chunk_size, layout) = (self.get_volume()?.chunk_size, Layout::from_entry(&node.entry));
         let mut chunk_ranges = BTreeMap::<usize, Range<u32>>::new();

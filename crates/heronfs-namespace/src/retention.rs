@@ -41,6 +41,7 @@ impl<T: Table> State<T> {
                 .map(|(_, (retired, _))| retired.add_duration(retention)),
             self.get_superseded_deadline()?,
             self.get_rename_deadline()?,
+            self.get_original_deadline()?,
             self.get_first(keys::upload_queue())?.map(|(_, (deadline, _))| deadline),
             self.get_first(keys::multipart_queue())?.map(|(_, (deadline, _))| deadline),
             self.get_first(keys::hold_queue())?.map(|(_, (deadline, _))| deadline),
@@ -186,6 +187,7 @@ impl WritableState<'_> {
         while self.work_budget > 0 && self.expire_oldest_version(self.header.retention)? {}
         while self.work_budget > 0 && self.expire_superseded_version(self.get_forced_retention())? {
         }
+        while self.work_budget > 0 && self.expire_original()? {}
         while self.work_budget > 0 && self.expire_rename()? {
             self.spend_work(1);
         }

@@ -3,12 +3,15 @@
 use std::ops::Bound;
 
 use bytes::Bytes;
+use heronfs_proto::FeatureLevel;
 use heronfs_proto::codec::{decode, encode};
+use heronfs_proto::path::Name;
 use redb::{ReadTransaction, ReadableTable, WriteTransaction};
 use serde::{Deserialize, Serialize};
 
+use crate::records::Header;
 use crate::state::verify_record;
-use crate::{Namespace, StorageError};
+use crate::{Genesis, Namespace, StorageError, keys};
 
 /// Consecutive records of a state.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,7 +29,67 @@ fn build_bounds<'a>(start: &'a [u8], end: Option<&'a [u8]>) -> (Bound<&'a [u8]>,
     (Bound::Included(start), end.map_or(Bound::Unbounded, Bound::Excluded))
 }
 
+/// Checks the pages of a state that no voter has sent, before [`Namespace::import_page`] gets them.
+pub struct PageValidator {
+    genesis: Genesis,
+    last_key: Bytes,
+    record_count: u64,
+}
+
+impl PageValidator {
+    /// Expects a state with `genesis`.
+    pub fn new(genesis: Genesis) -> Self {
+        Self { genesis, last_key: Bytes::new(), record_count: 0 }
+    }
+
+    /// Checks the next page. `total_count` is the number of records in the state, if this is its last.
+    pub fn validate_page(&mut self, data: &[u8], total_count: Option<u64>) -> Result<(), String> {
+        let records = decode::<Vec<(Bytes, Bytes)>>(data).map_err(|error| error.to_string())?;
+        if records.is_empty() {
+            return Err("a page has no records".to_owned());
+        }
+        for (key, record) in records {
+            let value = verify_record(&key, &record).map_err(|error| error.to_string())?;
+            if value.level > FeatureLevel::MAX {
+                return Err(format!("it needs a release with feature level {}", value.level));
+            } else if key <= self.last_key {
+                return Err("its records are out of order".to_owned());
+            } else if self.record_count == 0 {
+                let header = value.decode::<Header>().ok().filter(|_| key == keys::header().bytes);
+                self.validate_header(&header.ok_or("its first record is not the header")?)?;
+            }
+            (self.last_key, self.record_count) = (key, self.record_count + 1);
+        }
+        match total_count {
+            Some(count) if count != self.record_count => {
+                Err(format!("it has {} records, expected {count}", self.record_count))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn validate_header(&self, header: &Header) -> Result<(), String> {
+        let level = header.min_rules.get_level();
+        if header.genesis != self.genesis {
+            Err(format!("it is of {:?}, expected {:?}", header.genesis, self.genesis))
+        } else if level > FeatureLevel::MAX {
+            Err(format!("it needs a release with feature level {level}"))
+        } else {
+            Ok(())
+        }
+    }
+}
+
 impl Namespace {
+    /// Returns the name of the volume, unless this is the root group, and the sequence number.
+    pub fn get_name_and_sequence(
+        &self,
+        transaction: &ReadTransaction,
+    ) -> Result<(Option<Name>, u64), StorageError> {
+        let state = self.load_state(transaction)?;
+        Ok((state.get_volume().ok().map(|volume| volume.name.clone()), state.header.sequence))
+    }
+
     /// Exports the records from `cursor`, which is empty for the first page. The page exceeds
     /// `max_bytes` only if its single record does. Every page of a snapshot must come from one
     /// `transaction`.

@@ -35,6 +35,7 @@ fn is_level_3_request(request: &IndexRequest) -> bool {
             matches!(
                 mutation,
                 Mutation::Enrollment(_)
+                    | Mutation::ReplaceBlob { .. }
                     | Mutation::GrantOwnership { .. }
                     | Mutation::CreateSnapshot { .. }
                     | Mutation::DeleteSnapshot { .. }

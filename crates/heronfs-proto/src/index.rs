@@ -248,10 +248,13 @@ pub enum Reply {
     Renewed {
         /// The state.
         status: VersionStatus,
-        /// The version's blobs; empty if it is dead.
+        /// The version's blobs, and the originals of replaced ones while those are kept; empty if it is dead.
         blob_ids: Vec<BlobId>,
         /// Permits reading them.
         capability: Capability,
+        /// Those of its blobs that have replaced others, with their keys.
+        #[serde(default)]
+        replacements: Vec<(BlobExtent, BlobKey)>,
     },
     /// A page of chunk hashes.
     ChunkHashes(ChunkHashes),
@@ -316,4 +319,31 @@ pub enum Reply {
     Protections(Page<ProtectedDirectory, crate::path::VolumePath>),
     /// The recalls and the leases of a holder.
     Lease(LeaseReply),
+    /// Live blobs that are not encrypted, by their ID, without their striping.
+    PlaintextBlobs(Page<BlobExtent, BlobId>),
+}
+
+impl Reply {
+    /// Returns the blobs of all versions and parts in the reply, except for opened ones.
+    pub fn list_blobs_mut(&mut self) -> Vec<&mut BlobExtent> {
+        let entries: Vec<&mut Entry> = match self {
+            Self::PartBlobs(parts) => return parts.iter_mut().map(|(_, blob)| blob).collect(),
+            Self::Entry(entry) => vec![entry],
+            Self::Outcomes(outcomes) => (outcomes.iter_mut())
+                .filter_map(
+                    |it| if let Ok(Outcome::Entry(entry)) = it { Some(entry) } else { None },
+                )
+                .collect(),
+            Self::Listing(page) => page.items.iter_mut().map(|item| &mut item.entry).collect(),
+            Self::Versions(page) => page.items.iter_mut().map(|item| &mut item.entry).collect(),
+            Self::RetiredEntries(page) => {
+                page.items.iter_mut().map(|item| &mut item.entry).collect()
+            }
+            Self::PreservedFiles(page) => {
+                page.items.iter_mut().map(|item| &mut item.entry).collect()
+            }
+            _ => Vec::new(),
+        };
+        entries.into_iter().flat_map(|entry| &mut entry.blobs).collect()
+    }
 }

@@ -179,7 +179,9 @@ pub(crate) fn build_attributes(headers: &HeaderMap) -> Attributes {
 fn compute_content_id(entry: &Entry) -> String {
     entry
         .blake3
-        .unwrap_or_else(|| hash_content(&Encoded::from_value(&(&entry.blobs, &entry.kind)).bytes))
+        .unwrap_or_else(|| {
+            hash_content(&Encoded::from_value(&(entry.list_original_blobs(), &entry.kind)).bytes)
+        })
         .to_string()
 }
 

@@ -79,6 +79,21 @@ impl Context {
         Ok(self.client.get_or_init(|| client).clone())
     }
 
+    /// Like [`Self::connect`], for a client that leaves no copy of what it reads, and serves nobody.
+    pub async fn connect_without_caches(&self) -> anyhow::Result<Client> {
+        let (credential, mut resolver) =
+            (self.load_credential()?, create_seed_resolver(&self.settings.seeds)?);
+        resolver.resolve_names(self.get_timeout()).await?;
+        let config = ClientConfig {
+            cache_size: Some(0),
+            sharing: Sharing::Disabled,
+            ..self.build_client_config()
+        };
+        let client = Client::with_seed_resolver(&credential, config, resolver)?;
+        client.expect_single_pass();
+        Ok(self.client.get_or_init(|| client).clone())
+    }
+
     /// Creates a client for calls to `peer`, which needs no seeds, and resolves its address.
     pub async fn connect_to_peer(&self, peer: HostPort) -> anyhow::Result<(Client, SocketAddr)> {
         let client = self.connect_with(&self.load_credential()?, &[peer]).await?;

@@ -5,4 +5,4 @@
 
 mod fault_run;
 
-pub use fault_run::{RunOptions, record_history, record_history_during};
+pub use fault_run::{RunOptions, record_history, record_history_beside, record_history_during};

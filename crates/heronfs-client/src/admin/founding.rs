@@ -153,7 +153,7 @@ impl Client {
     }
 
     /// Returns the index peers among which the leader of the group `key` also chooses voters.
-    async fn list_candidates(&self, key: RingKey) -> Result<Vec<Contact>> {
+    pub(super) async fn list_candidates(&self, key: RingKey) -> Result<Vec<Contact>> {
         let swarm = self.look_up_index_swarm(key).await?;
         if swarm.len() >= CANDIDATE_COUNT_PER_SIDE
             && let Ok(Response::IndexPeers(peers)) =

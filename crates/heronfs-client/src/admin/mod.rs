@@ -1,9 +1,12 @@
 //! Administration: founding index groups, inspecting peers and checking files.
 
 mod access;
+mod backup;
+mod conversion;
 mod crawl;
 mod deletion;
 mod enrollment;
+mod export_format;
 mod founding;
 mod fsck;
 mod peers;
@@ -13,7 +16,9 @@ mod volumes;
 
 use std::time::Duration;
 
+pub use conversion::Conversion;
 pub use crawl::RingCrawl;
+pub use export_format::ExportReader;
 pub use fsck::{CopyCache, FileHealth, FsckSummary};
 pub use recovery::{MemberStatus, RecoveryOutcome};
 pub use upgrade::{PeerRelease, UpgradeStatus};

@@ -98,16 +98,11 @@ impl Client {
                 None => GroupResponse::NotMember,
             };
             let cause = match response {
-                GroupResponse::NotRequired => {
-                    // A member has a leader for seconds after the loss of the quorum. Any answer to
-                    // a linearizable query, also the root group's refusal of this one, shows a quorum.
-                    let client = self.with_timeout(PEER_TIMEOUT);
-                    match client.query(Group::Key(key), Query::GetVolumeInfo).await {
-                        Err(Error::Unavailable(cause)) => cause,
-                        Err(error) if error.kind() == ErrorKind::Unavailable => error.to_string(),
-                        _ => return Ok(RecoveryOutcome::NotRequired),
-                    }
-                }
+                // A member has a leader for seconds after the loss of the quorum.
+                GroupResponse::NotRequired => match self.check_quorum(key).await {
+                    Ok(()) => return Ok(RecoveryOutcome::NotRequired),
+                    Err(cause) => cause,
+                },
                 GroupResponse::Recovered { survivors, missing } => {
                     return Ok(RecoveryOutcome::Recovered { survivors, missing });
                 }
@@ -122,6 +117,16 @@ impl Client {
                 return Err(Error::Unavailable(cause));
             }
             sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns the cause unless the group `key` has a quorum. Any answer to a linearizable query, also the
+    /// root group's refusal of this one, shows that.
+    pub(super) async fn check_quorum(&self, key: RingKey) -> Result<(), String> {
+        match self.with_timeout(PEER_TIMEOUT).query(Group::Key(key), Query::GetVolumeInfo).await {
+            Err(Error::Unavailable(cause)) => Err(cause),
+            Err(error) if error.kind() == ErrorKind::Unavailable => Err(error.to_string()),
+            _ => Ok(()),
         }
     }
 

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use heronfs_cache::CachedStream;
 use heronfs_exchange::{Extent, Locator};
-use heronfs_proto::index::{BlobExtent, BlobKey};
+use heronfs_proto::index::BlobKey;
 use heronfs_proto::{BLOCK_BYTES, ChunkId};
 
 use super::file::PinnedVersion;
@@ -30,6 +30,7 @@ struct PushedExtent {
     position: u64,
     /// Its offset in the stored order of the blob.
     stored_offset: u64,
+    blob_index: usize,
     key: Option<BlobKey>,
     remaining_bytes: u64,
     is_chunk: bool,
@@ -108,6 +109,19 @@ impl ExtentProducer {
         Ok(())
     }
 
+    /// Continues a stalled read in the replacement of its next blob, if that is known. Returns whether
+    /// the blob is plaintext and has none so far.
+    pub fn follow_replacement(&mut self) -> bool {
+        let Some(extent) = self.pushed.front().filter(|it| it.key.is_none()) else { return false };
+        if !matches!(self.version.locate_blob(extent.blob_index), Ok((_, Some(_)))) {
+            return true;
+        }
+        let ranges = self.pushed.iter().map(|it| it.position..it.position + it.remaining_bytes);
+        let ranges = Vec::from_iter(ranges.chain(self.unpushed.drain(..)));
+        *self = Self::from_ranges(self.version.clone(), ranges, false);
+        false
+    }
+
     fn can_push_extent(&self) -> bool {
         match self.version.entry.blobs.len() <= MAX_PUSHED_EXTENTS {
             true => {
@@ -148,14 +162,19 @@ impl ExtentProducer {
         let chunk_size = client.parameters().chunk_size;
         let slice = layout.iter_stored_slices(chunk_size, self.unpushed[0].clone()).next();
         let (_, slice) = slice.expect("the range is in the file");
-        let BlobExtent { blob_id, length: blob_length, .. } = entry.blobs[slice.blob_index];
+        let (blob_index, blob_length) = (slice.blob_index, entry.blobs[slice.blob_index].length);
+        let (blob_id, key) = self.version.locate_blob(blob_index)?;
 
         let Range { start, end } = slice.get_byte_range();
         let chunks = (start / chunk_size.bytes()) as u32..chunk_size.count_chunks(end);
         let blocks = (start / BLOCK_LENGTH) as u32..end.div_ceil(BLOCK_LENGTH) as u32;
         let segment_id = ChunkId { blob_id, index: chunks.start }.get_part_id();
-        let key = self.version.get_blob_key(slice.blob_index)?.cloned();
-        let chunk_hashes = self.version.get_chunk_hashes(blob_id, chunks).await?;
+        let chunk_hashes = match self.version.get_chunk_hashes(blob_id, chunks).await {
+            Err(_) if key.is_none() && self.version.find_replacement(blob_index).await => {
+                return Ok(());
+            }
+            result => result?,
+        };
 
         let position = self.unpushed[0].start;
         self.unpushed[0].start += end - start;
@@ -167,6 +186,7 @@ impl ExtentProducer {
             is_chunk,
             position,
             stored_offset: start,
+            blob_index,
             key,
             remaining_bytes: end - start,
         });

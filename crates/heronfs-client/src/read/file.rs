@@ -8,10 +8,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use heronfs_proto::hash_tree::{hash_block, merge_hashes};
 use heronfs_proto::index::{
-    BlobKey, ChunkHashes, Consistency, Entry, IndexRequest, Layout, Opened, Query, Reply,
-    VersionStatus,
+    BlobExtent, BlobKey, ChunkHashes, Consistency, Entry, EntryKind, IndexRequest, Layout, Opened,
+    Query, Reply, VersionId, VersionStatus,
 };
-use heronfs_proto::path::RemotePath;
+use heronfs_proto::path::{Name, RemotePath, VolumePath};
 use heronfs_proto::{BLOCK_BYTES, BlobId, BootTime, CHUNKS_PER_SEGMENT, Capability, Hash};
 use parking_lot::Mutex;
 
@@ -47,8 +47,6 @@ pub(super) struct PinnedVersion {
     pub path: RemotePath,
     pub entry: Entry,
     pub layout: Layout,
-    /// For each blob of `entry`.
-    blob_keys: Vec<Option<BlobKey>>,
     state: Mutex<VersionState>,
     /// Held during a renewal, so that concurrent reads send one.
     renewal: Arc<tokio::sync::Mutex<()>>,
@@ -65,6 +63,8 @@ struct VersionState {
     /// By blob and first chunk index.
     hash_pages: BTreeMap<(BlobId, u32), Vec<Hash>>,
     fetched_page_count: usize,
+    /// The ID and the key of each blob of the entry, or of its replacement since the open.
+    blobs: Vec<(BlobId, Option<BlobKey>)>,
 }
 
 impl File {
@@ -76,9 +76,9 @@ impl File {
     ) -> Self {
         let Opened { entry, status, chunk_hashes, capability, blob_keys } = opened;
         let mut blob_keys = blob_keys.into_iter();
-        let blob_keys =
-            entry.blobs.iter().map(|blob| blob.is_encrypted.then(|| blob_keys.next())?);
-        let blob_keys = blob_keys.collect();
+        let add_key = |blob: &BlobExtent| {
+            (blob.blob_id, blob.is_encrypted.then(|| blob_keys.next()).flatten())
+        };
         let pages = chunk_hashes.into_iter();
         let state = VersionState {
             lease: Lease::new(requested_at, status),
@@ -90,16 +90,32 @@ impl File {
                 .map(|page| ((page.blob_id, page.first_chunk_index), page.hashes))
                 .collect(),
             fetched_page_count: 0,
+            blobs: entry.blobs.iter().map(add_key).collect(),
         };
         let layout = Layout::from_entry(&entry);
         let (state, renewal) = (Mutex::new(state), Arc::default());
-        let version = PinnedVersion { client, path, entry, layout, blob_keys, state, renewal };
+        let version = PinnedVersion { client, path, entry, layout, state, renewal };
         Self {
             version: Arc::new(version),
             read_ahead: Arc::default(),
             hold: None,
             reads_retained: false,
         }
+    }
+
+    /// Opens the stored bytes of the plaintext `blob` for an administrator, who needs no capability. The
+    /// lease is on the root directory, which is always current.
+    pub(crate) fn from_blob(client: Client, volume: &Name, blob: BlobExtent) -> Self {
+        let file = Entry::new(VersionId::ROOT_DIRECTORY, EntryKind::File, Default::default());
+        let opened = Opened {
+            entry: Entry { size: blob.length, blobs: vec![blob], ..file },
+            status: VersionStatus::Current,
+            chunk_hashes: Vec::new(),
+            capability: Capability::default(),
+            blob_keys: Vec::new(),
+        };
+        let path = RemotePath { volume: volume.clone(), path: VolumePath::ROOT };
+        Self::new(client, path, opened, BootTime::now())
     }
 
     pub(super) fn with_hold(&self, hold: VersionHold) -> Self {
@@ -226,7 +242,8 @@ impl File {
         chunk_index: u32,
         mut content: Vec<u8>,
     ) -> Result<Hash> {
-        let key = self.version.get_blob_key(blob_index)?;
+        let (_, key) = self.version.locate_blob(blob_index)?;
+        let key = key.as_ref().filter(|_| self.entry().blobs[blob_index].is_encrypted);
         let offset = self.version.client.parameters().chunk_size.get_chunk_offset(chunk_index);
         let blocks = content.chunks_mut(BLOCK_BYTES).zip(offset / BLOCK_BYTES as u64..);
         let hashes = blocks.map(|(block, block_index)| {
@@ -242,14 +259,21 @@ impl File {
 }
 
 impl PinnedVersion {
-    /// Returns `None` if the blob at `blob_index` is plaintext.
-    pub fn get_blob_key(&self, blob_index: usize) -> Result<Option<&BlobKey>> {
-        match (&self.blob_keys[blob_index], &self.entry.blobs[blob_index]) {
-            (None, blob) if blob.is_encrypted => {
-                Err(Error::UnexpectedReply(format!("no key for blob {}", blob.blob_id)))
+    /// Returns the blob from which to read the one at `blob_index`, and its key unless it is plaintext.
+    pub fn locate_blob(&self, blob_index: usize) -> Result<(BlobId, Option<BlobKey>)> {
+        match self.state.lock().blobs[blob_index].clone() {
+            (blob_id, None) if self.entry.blobs[blob_index].is_encrypted => {
+                Err(Error::UnexpectedReply(format!("no key for blob {blob_id}")))
             }
-            (key, _) => Ok(key.as_ref()),
+            blob => Ok(blob),
         }
+    }
+
+    /// Returns whether the plaintext blob at `blob_index` has a replacement, and asks the index unless
+    /// that is known.
+    pub async fn find_replacement(&self, blob_index: usize) -> bool {
+        let is_replaced = || self.state.lock().blobs[blob_index].1.is_some();
+        is_replaced() || self.renew_capability(BootTime::now()).await.is_ok() && is_replaced()
     }
 
     pub fn get_capability(&self) -> Capability {
@@ -336,13 +360,21 @@ impl PinnedVersion {
     /// Replaces the capability, and returns the status of the version.
     async fn renew_capability(&self, requested_at: BootTime) -> Result<VersionStatus> {
         let reply = self.client.query(&self.path.volume, Query::Renew(self.entry.version)).await?;
-        let (status, blob_ids, capability) = expect_reply!(
+        let (status, blob_ids, capability, replacements) = expect_reply!(
             reply,
-            Reply::Renewed { status, blob_ids, capability } => (status, blob_ids, capability)
+            Reply::Renewed { status, blob_ids, capability, replacements } => (status, blob_ids, capability, replacements)
         )?;
         self.client.exchange().update_capability(&blob_ids, &capability);
         let mut state = self.state.lock();
         (state.capability, state.capability_requested_at) = (capability, requested_at);
+        let replacements =
+            replacements.into_iter().map(|(it, key)| (it.original_id, (it.blob_id, Some(key))));
+        let replacements = BTreeMap::from_iter(replacements);
+        for blob in &mut state.blobs {
+            if let Some(replacement) = replacements.get(&Some(blob.0)) {
+                blob.clone_from(replacement);
+            }
+        }
         Ok(status)
     }
 
@@ -354,18 +386,17 @@ impl PinnedVersion {
         for (_, slice) in self.layout.iter_stored_slices(chunk_size, range) {
             let Range { start, end } = slice.get_byte_range();
             let indexes = (start / BLOCK_LENGTH) as u32..end.div_ceil(BLOCK_LENGTH) as u32;
-            let blob_id = self.entry.blobs[slice.blob_index].blob_id;
-            cached.push((slice, self.client.exchange().get_cached_blocks(blob_id, indexes)?));
+            let (blob_id, key) = self.locate_blob(slice.blob_index).ok()?;
+            cached.push((slice, key, self.client.exchange().get_cached_blocks(blob_id, indexes)?));
         }
         let mut pieces = Vec::new();
-        for (slice, blocks) in cached {
-            let (key, Range { start, end }) =
-                (self.get_blob_key(slice.blob_index).ok()?, slice.get_byte_range());
+        for (slice, key, blocks) in cached {
+            let Range { start, end } = slice.get_byte_range();
             pieces.extend(blocks.iter().zip(start / BLOCK_LENGTH..).map(|(block, block_index)| {
                 let offset = block_index * BLOCK_LENGTH;
                 let range = start.saturating_sub(offset) as usize
                     ..(end - offset).min(BLOCK_LENGTH) as usize;
-                decrypt_block(key, block_index, block, range)
+                decrypt_block(key.as_ref(), block_index, block, range)
             }));
         }
         Some(pieces)

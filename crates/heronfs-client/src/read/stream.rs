@@ -80,7 +80,8 @@ impl ReadStream {
 
     /// Continues a tentative read under the lease of `file`, unless that has other content.
     pub(super) fn confirm_version(mut self, file: &File) -> Option<Self> {
-        let is_same = has_same_content(self.entry(), file.entry());
+        let is_same = self.entry().blobs == file.entry().blobs
+            && has_same_content(self.entry(), file.entry());
         self.producer.version = file.pinned_version().clone();
         is_same.then_some(self)
     }
@@ -112,7 +113,9 @@ impl ReadStream {
                     waited += WAIT_STEP;
                     // One holder can be wrong, as by its clock, so the index decides. A renewal
                     // fails if access has ended, and replaces an expired capability.
-                    self.producer.version.check_access(denial.is_some())?;
+                    // It also names the blob that `heronfs volume encrypt` has put in place of this one.
+                    let may_be_replaced = self.producer.follow_replacement();
+                    self.producer.version.check_access(denial.is_some() || may_be_replaced)?;
                     if waited >= self.producer.version.client.timeout() {
                         return Err(self.describe_stall(waited, denial));
                     }
@@ -154,7 +157,8 @@ impl ReadStream {
 /// Returns whether two versions consist of the same stored bytes, as after a copy within a volume.
 pub fn has_same_content(left: &Entry, right: &Entry) -> bool {
     // Versions with the same blobs can differ in the slices that they use, which are in `kind`.
-    (&left.blobs, &left.kind, left.size) == (&right.blobs, &right.kind, right.size)
+    (&left.kind, left.size) == (&right.kind, right.size)
+        && left.list_original_blobs() == right.list_original_blobs()
 }
 
 #[cfg(test)]

@@ -32,7 +32,7 @@ impl Difference {
     pub(super) fn is_change(&self) -> bool {
         let (Some(old), Some(new)) = (&self.old, &self.new) else { return true };
         let has_same_content = (old.blake3.is_some() && old.blake3 == new.blake3)
-            || (&old.kind, &old.blobs) == (&new.kind, &new.blobs);
+            || (&old.kind, old.list_original_blobs()) == (&new.kind, new.list_original_blobs());
         !has_same_content
             || old.mode != new.mode
             || old.modified != new.modified && !old.is_directory()

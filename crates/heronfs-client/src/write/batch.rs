@@ -7,7 +7,7 @@ use futures::channel::mpsc;
 use futures::{FutureExt, Stream, StreamExt, stream};
 use heronfs_net::ControlPool;
 use heronfs_proto::codec::measure_encoded_size;
-use heronfs_proto::index::{Entry, MAX_BATCH_LENGTH, MAX_REQUEST_BYTES, Mutation, UnixTime};
+use heronfs_proto::index::{Entry, MAX_BATCH_LENGTH, MAX_PAGE_BYTES, Mutation, UnixTime};
 use heronfs_proto::path::RemotePath;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -20,8 +20,9 @@ use crate::{Client, Error, Result, WriteOptions};
 const MAX_CONCURRENT_ITEMS: usize = 256;
 /// An upload has its file open, and may open connections to holders.
 const DESCRIPTORS_PER_ITEM: usize = 4;
-/// Leaves room for the envelope of a request.
-const MAX_BATCH_BYTES: usize = MAX_REQUEST_BYTES - (4 << 10);
+/// The reply has a lower limit than the request. It repeats the link targets and the metadata, and adds
+/// under 256 bytes to each entry.
+const MAX_BATCH_BYTES: usize = MAX_PAGE_BYTES - 256 * MAX_BATCH_LENGTH;
 
 /// What a [`PutItem`] stores.
 #[derive(Clone, Debug)]
@@ -58,12 +59,12 @@ struct PreparedItem {
 }
 
 /// Returns the number of concurrent uploads that the limit on open files allows.
-fn compute_concurrency() -> usize {
+pub(crate) fn compute_concurrency() -> usize {
     (ControlPool::get_connection_limit() / DESCRIPTORS_PER_ITEM).clamp(1, MAX_CONCURRENT_ITEMS)
 }
 
 /// Returns the number of items in one commit, which is connected to all their holders at once.
-fn compute_batch_length(target_copies: u8) -> usize {
+pub(crate) fn compute_batch_length(target_copies: u8) -> usize {
     (ControlPool::get_connection_limit() / usize::from(target_copies)).clamp(1, MAX_BATCH_LENGTH)
 }
 

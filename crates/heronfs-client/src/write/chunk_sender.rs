@@ -170,7 +170,7 @@ impl ChunkSender {
 }
 
 /// Propagates the panic of a task. A task is cancelled only when the runtime shuts down.
-pub(super) fn join_task<T>(result: Result<T, JoinError>) -> Result<T> {
+pub(crate) fn join_task<T>(result: Result<T, JoinError>) -> Result<T> {
     result.map_err(|error| match error.try_into_panic() {
         Ok(payload) => std::panic::resume_unwind(payload),
         Err(_) => Error::Unavailable("the runtime is shutting down".to_owned()),

@@ -10,7 +10,7 @@ use heronfs_proto::index::{
     UPLOAD_KEEP_ALIVE_INTERVAL, UploadRequest,
 };
 use heronfs_proto::path::{Name, RemotePath};
-use heronfs_proto::{BootTime, FeatureLevel, Hash};
+use heronfs_proto::{BlobId, BootTime, FeatureLevel, Hash};
 use tokio::io::AsyncRead;
 
 use super::allocation::PendingBlob;
@@ -87,6 +87,12 @@ impl StoredContent {
         let is_edit = self.is_edit();
         let blake3 = (!is_edit || self.can_record_edit).then_some(self.blake3);
         Content { blobs, blake3, etag: self.etag.clone(), is_edit: is_edit && self.can_record_edit }
+    }
+
+    /// Returns the mutation that commits this content, which is not empty, in place of `blob_id`.
+    pub(crate) fn build_replacement(&self, blob_id: BlobId) -> Mutation {
+        let manifest = self.build_content().blobs.pop().expect("the content has a blob");
+        Mutation::ReplaceBlob { blob_id, manifest }
     }
 
     /// Returns the mutation that commits this content as a version of `path`.
@@ -207,7 +213,7 @@ impl Client {
     }
 
     /// Applies `mutations`, each of which commits the element of `contents` at the same index.
-    pub(super) async fn commit_all(
+    pub(crate) async fn commit_all(
         &self,
         volume: &Name,
         mutations: Vec<Mutation>,

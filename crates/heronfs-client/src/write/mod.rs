@@ -24,6 +24,8 @@ use std::sync::atomic::AtomicU64;
 
 pub use backing_file::BackingFile;
 pub use batch::{PutItem, PutSource};
+pub(crate) use batch::{compute_batch_length, compute_concurrency};
+pub(crate) use chunk_sender::join_task;
 pub use commit::StoredContent;
 pub use directory_reservation::DirectoryReservation;
 use heronfs_net::Network;

@@ -6,8 +6,10 @@ use futures::future::try_join;
 use futures::{StreamExt, stream};
 use heronfs_proto::control::{Answer, Subject};
 use heronfs_proto::index::{BlobExtent, Entry, IndexError, Mutation, Outcome, Query, Reply};
-use heronfs_proto::path::Name;
-use heronfs_proto::{BootTime, CHUNKS_PER_SEGMENT, ChunkBitmap, SegmentHashes, SegmentId};
+use heronfs_proto::path::{Name, VolumePath};
+use heronfs_proto::{
+    BootTime, CHUNKS_PER_SEGMENT, ChunkBitmap, FeatureLevel, SegmentHashes, SegmentId,
+};
 
 use crate::error::expect_reply;
 use crate::sequence::{Copies, CopyCheck, Splice, list_chunks_in_ranges, list_file_chunks};
@@ -75,6 +77,15 @@ impl Client {
         let chunk_size = self.parameters().chunk_size;
         let mut splice = Splice::from_base(base, chunk_size, unchanged_ranges, length)?;
         let client = self.with_timeout(self.timeout().min(Splice::CONFIRMATION_TIMEOUT));
+        if let Some(blob) = base.blobs.iter().find(|blob| !blob.is_encrypted)
+            && self.network().get_feature_level() >= FeatureLevel::LEVEL_3
+        {
+            // The blob may have been replaced since `base` was read, and only the new copies count.
+            let query = Query::Stat { path: VolumePath::ROOT, version: Some(base.version) };
+            let reply = client.query(blob.blob_id.volume_id, query).await.ok()?;
+            let Reply::Entry(base) = reply else { return None };
+            splice = Splice::from_base(&base, chunk_size, unchanged_ranges, length)?;
+        }
         let result = client.find_and_confirm_copies(&mut splice.copies).await;
         result.inspect_err(|error| tracing::info!(%error, "the base is not reused")).ok()?;
         Some(splice)

@@ -90,6 +90,11 @@ impl Client {
     pub fn start_upload_with_length(&self, volume: &Name, length: u64) -> Upload {
         Upload { length: Some(length), ..self.start_upload(volume, length) }
     }
+
+    /// Like [`Self::start_upload_with_length`], for a blob that stores its content in order.
+    pub(crate) fn start_unstriped_upload(&self, volume: &Name, length: u64) -> Upload {
+        Upload { is_order_chosen: true, ..self.start_upload_with_length(volume, length) }
+    }
 }
 
 fn validate_length(chunk_size: ChunkSize, length: u64) -> Result<()> {

@@ -110,6 +110,10 @@ impl Group {
                 }),
                 None => GroupResponse::NotMember,
             },
+            GroupRequest::ExportRecords { transfer_id, cursor, .. } => {
+                return Ok(self.export_records(context, token, transfer_id, cursor));
+            }
+            GroupRequest::ImportRecords(page) => return self.import_records(context, token, page),
             GroupRequest::ForceRecovery(_) => {
                 return Ok(self.force_recovery(context, token, context.host.wall_time));
             }

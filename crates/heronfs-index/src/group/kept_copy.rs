@@ -21,7 +21,7 @@ pub(super) fn can_keep_copy(context: &Context) -> bool {
 impl Group {
     /// Deletes an interrupted import, and the spare copy once it is of no use or its space is needed.
     pub(super) fn check_spare_copy(&mut self, context: &mut Context) -> StorageResult {
-        if self.instance.as_ref().is_some_and(Instance::uses_spare_slot) {
+        if self.is_importing() || self.instance.as_ref().is_some_and(Instance::uses_spare_slot) {
             return Ok(());
         }
         let store = self.store();

@@ -34,9 +34,13 @@ impl Group {
 
     fn start_instance(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         configuration: Configuration,
     ) -> StorageResult<&mut Instance> {
+        if self.is_importing() {
+            self.end_transfer(context.host, "the peer has joined the index group");
+            self.idle_store.clear_spare_slot(&context.host.database)?;
+        }
         let mut store = std::mem::replace(&mut self.idle_store, Store::new(self.id));
         store.record_incarnation(self.member_id);
         self.sealed_by = None;

@@ -2,6 +2,7 @@
 
 mod access;
 mod blobs;
+mod encryption;
 mod enrollment;
 mod fixture;
 mod generations;

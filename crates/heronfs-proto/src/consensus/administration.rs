@@ -9,6 +9,7 @@
 //! A retry after step 2 must repeat step 3 only. A peer whose disk was wiped has no reservation and
 //! refuses it, so a group is never founded twice.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{Configuration, LogPosition, MemberId};
@@ -32,7 +33,65 @@ pub struct GenesisRecord {
     pub voters: Vec<Contact>,
 }
 
-/// A call about a group itself. All are idempotent; all but `GetStatus` are for administrators.
+/// Describes an exported state of a group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExportSummary {
+    /// The UUID.
+    pub group_id: VolumeId,
+    /// The name of the volume, or `None` for the root group.
+    pub name: Option<Name>,
+    /// The last entry that the state includes.
+    pub position: LogPosition,
+    /// The [`crate::index::IndexResponse::sequence`] of the state.
+    pub sequence: u64,
+    /// The time of its last command.
+    pub time: UnixTime,
+    /// The number of its records.
+    pub record_count: u64,
+}
+
+impl ExportSummary {
+    /// Returns the cause if no group can have this state.
+    pub fn validate(&self) -> Result<(), String> {
+        let key = RingKey::from_volume_name(self.name.as_ref().map_or("", Name::as_str));
+        // The upper bounds leave room for later terms and entries.
+        let LogPosition { term, index } = self.position;
+        if key != self.group_id.ring_key() {
+            Err("its ID does not match its name".to_owned())
+        } else if !(1..3 << 62).contains(&term) || !(1..1 << 62).contains(&index) {
+            Err(format!("its term {term} or its log index {index} is out of range"))
+        } else {
+            Ok(())
+        }
+    }
+}
+
+/// The records of an export from one [`GroupResponse::Records`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ImportPage {
+    /// The whole state.
+    pub summary: ExportSummary,
+    /// A random number that is the same for all pages.
+    pub transfer_id: u64,
+    /// The records.
+    pub data: RecordPage,
+    /// Whether it starts the import.
+    pub is_first: bool,
+    /// Whether it completes the import.
+    pub is_last: bool,
+}
+
+/// Encoded records of an index. They include blob keys, so `Debug` omits them.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordPage(pub Bytes);
+
+impl std::fmt::Debug for RecordPage {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "RecordPage({} bytes)", self.0.len())
+    }
+}
+
+/// A call about a group itself. All but those with a `transfer_id` are idempotent; all but `GetStatus` are for administrators.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum GroupRequest {
     /// Makes the peer a possible founder. The reply is `Reserved`, `AlreadyExists` or
@@ -54,6 +113,18 @@ pub enum GroupRequest {
     FoundAfter(GenesisRecord, DeletedVolume),
     /// Like `ForceRecovery`, but the administrator's time selects the generation, not the peer's.
     ForceRecoveryAt(RingKey, UnixTime),
+    /// Reads a page of the member's state. The reply is `Records`.
+    ExportRecords {
+        /// The group.
+        key: RingKey,
+        /// A random number that is the same for all pages, which are then of one state.
+        transfer_id: u64,
+        /// The `next` of the previous page, or empty for the first.
+        cursor: Bytes,
+    },
+    /// Stores a page on a peer that has no log of the group, and otherwise gets `AlreadyExists`. The
+    /// reply is `Imported`. After the last page, only `ForceRecovery` starts the group.
+    ImportRecords(ImportPage),
 }
 
 impl GroupRequest {
@@ -64,7 +135,11 @@ impl GroupRequest {
             | Self::CheckDeletion(volume_id)
             | Self::Found(GenesisRecord { volume_id, .. })
             | Self::FoundAfter(GenesisRecord { volume_id, .. }, _) => volume_id.ring_key(),
-            Self::GetStatus(key) | Self::ForceRecovery(key) | Self::ForceRecoveryAt(key, _) => *key,
+            Self::ImportRecords(page) => page.summary.group_id.ring_key(),
+            Self::ExportRecords { key, .. }
+            | Self::GetStatus(key)
+            | Self::ForceRecovery(key)
+            | Self::ForceRecoveryAt(key, _) => *key,
         }
     }
 }
@@ -99,6 +174,17 @@ pub enum GroupResponse {
     Denied(String),
     /// Another caller has just reserved the root group. Repeat the request later.
     AlreadyReserved,
+    /// A page of an export.
+    Records {
+        /// The whole state.
+        summary: ExportSummary,
+        /// The records.
+        data: RecordPage,
+        /// The cursor of the next page, or `None` if this is the last one.
+        next: Option<Bytes>,
+    },
+    /// The page is stored.
+    Imported,
 }
 
 /// One member's view of its group.

@@ -224,6 +224,11 @@ impl Entry {
         (self.get_required_reader_level() > FeatureLevel::LEVEL_2).then_some(FeatureLevel::MAX)
     }
 
+    /// Returns [`Self::blobs`] as they were committed, which identifies their content for good.
+    pub fn list_original_blobs(&self) -> Vec<BlobExtent> {
+        self.blobs.iter().map(BlobExtent::to_original).collect()
+    }
+
     /// Returns whether this is a directory.
     pub fn is_directory(&self) -> bool {
         self.kind == EntryKind::Directory

@@ -287,6 +287,11 @@ pub enum Mutation {
     /// Discards a bounded number of the retained versions at and below `path`. The outcome is
     /// [`Outcome::Purged`]. Owners and administrators only. From feature level 3.
     Purge { path: VolumePath, start_after: Option<VersionCursor> },
+
+    /// Puts the encrypted `manifest` in place of the plaintext blob `blob_id`, in every version. It has the
+    /// same bytes in the same stored order. The error is `NoSuchBlob` if that blob is dead or replaced.
+    /// Administrators only. From feature level 3.
+    ReplaceBlob { blob_id: crate::BlobId, manifest: BlobManifest },
 }
 
 /// The successful result of a [`Mutation`].

@@ -132,6 +132,8 @@ pub enum Query {
     CheckChange { path: VolumePath, time: Option<UnixTime> },
     /// `Lease`, which only the leader answers. From feature level 3.
     Lease(super::LeaseRequest),
+    /// `PlaintextBlobs`. A page may be empty before the last. Administrators only. From feature level 3.
+    ListPlaintextBlobs { start_after: Option<BlobId> },
 }
 
 impl Query {

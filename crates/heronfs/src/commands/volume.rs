@@ -1,5 +1,8 @@
 //! `heronfs volume`
 
+mod backup;
+mod encrypt;
+
 use clap::Subcommand;
 use heronfs_proto::index::Mutation;
 use heronfs_proto::path::{Name, PathError};
@@ -38,10 +41,16 @@ pub enum Command {
         /// The new retention, such as 0s, 1h or 7d
         duration: Option<TimeSpan>,
     },
+    /// Encrypt the data that earlier releases have stored; a repeat continues an interrupted run
+    Encrypt(encrypt::EncryptArguments),
     /// Show the peers that store a volume's index, with or without a quorum
     Voters(VotersArguments),
     /// Restart a volume's index after the permanent loss of its quorum, or of one of 3 voters
     Recover(RecoverArguments),
+    /// Write a volume's index, with the keys of its files, to a file that only an offline key opens
+    Export(backup::ExportArguments),
+    /// Restore a volume's index from an export, after the loss of all its voters
+    Import(backup::ImportArguments),
 }
 
 /// Parses `NAME`, or `/NAME` as it appears in paths.
@@ -53,7 +62,10 @@ pub async fn run(command: Command, context: &Context) -> anyhow::Result<()> {
     match command {
         Command::Voters(arguments) => volume_index::list_voters(arguments, context).await,
         Command::Recover(arguments) => volume_index::recover(arguments, context).await,
+        Command::Export(arguments) => backup::export_index(arguments, context).await,
+        Command::Import(arguments) => backup::import_index(arguments, context).await,
         Command::Create { name } => create_volume(name, context).await,
+        Command::Encrypt(arguments) => encrypt::encrypt_volume(arguments, context).await,
         Command::Delete { name } => delete_volume(name, context).await,
         Command::List => volume_access::list_volumes(context).await,
         Command::Grant(arguments) => volume_access::grant_access(arguments, context).await,

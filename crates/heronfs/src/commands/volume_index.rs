@@ -18,11 +18,15 @@ use crate::exit::UsageError;
 pub struct IndexName(Option<Name>);
 
 impl IndexName {
-    fn parse(text: &str) -> Result<Self, PathError> {
+    pub fn parse(text: &str) -> Result<Self, PathError> {
         Ok(Self(if text == "/" { None } else { Some(parse_volume_name(text)?) }))
     }
 
-    fn as_str(&self) -> &str {
+    pub fn as_volume(&self) -> Option<&Name> {
+        self.0.as_ref()
+    }
+
+    pub fn as_str(&self) -> &str {
         self.0.as_ref().map_or("", Name::as_str)
     }
 

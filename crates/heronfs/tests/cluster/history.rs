@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use heronfs_bench::{RunOptions, record_history};
+use heronfs_bench::{RunOptions, record_history, record_history_beside};
 use heronfs_check::check_history;
 use tempfile::TempDir;
 
-use crate::fixture::PROGRAM;
+use crate::fixture::{PROGRAM, run_command, wait_until};
+use crate::upgrades::extract_archive;
 
 #[test]
 fn history_under_random_faults_keeps_every_promise() {
@@ -18,11 +19,10 @@ fn history_with_snapshots_and_protection_keeps_every_promise() {
     check_random_history(true);
 }
 
-fn check_random_history(has_snapshots: bool) {
-    let directory = TempDir::with_prefix("heronfs-history-").unwrap();
+fn build_options(directory: &TempDir, has_snapshots: bool) -> RunOptions {
     // A mount needs `/dev/fuse` and the S3 client needs curl, so only `.ci/run` sets this.
     let front_end_count = usize::from(std::env::var_os("HERONFS_TEST_FRONT_ENDS").is_some());
-    let options = RunOptions {
+    RunOptions {
         seed: 1,
         peer_count: 9,
         cli_client_count: 3,
@@ -33,8 +33,45 @@ fn check_random_history(has_snapshots: bool) {
         max_fault_duration: Duration::from_secs(4),
         stable_duration: Duration::from_secs(3),
         ..RunOptions::new(PROGRAM.into(), directory.path().into())
+    }
+}
+
+/// `HERONFS_HISTORY_SEED` and `HERONFS_HISTORY_SECONDS` select another run.
+#[test]
+#[ignore = "unfinished"]
+fn history_keeps_every_promise_while_the_volume_is_encrypted_under_faults() {
+    let directory = TempDir::with_prefix("heronfs-history-").unwrap();
+    extract_archive("feature-level-2.tar.gz", &directory.path().join("cluster"));
+    let read_number = |name| std::env::var(name).ok().map(|text| text.parse().unwrap());
+    let options = RunOptions {
+        reopens_cluster: true,
+        seed: read_number("HERONFS_HISTORY_SEED").unwrap_or(2),
+        duration: Duration::from_secs(read_number("HERONFS_HISTORY_SECONDS").unwrap_or(12)),
+        ..build_options(&directory, false)
     };
-    let report = check_history(&record_history(&options).unwrap());
+    let history = record_history_beside(&options, |cluster| {
+        let run_until_success = |arguments: &[&str]| {
+            wait_until(|| {
+                let finished = run_command(cluster.build_client_command().args(arguments), &[]);
+                (finished.exit_code() == Some(0)).then_some(()).ok_or(finished.get_stderr())
+            })
+        };
+        // The check of copies knows no edited files, and the quota is too small.
+        run_until_success(&["rm", "/data/edited"]);
+        run_until_success(&["volume", "quota", "data", "1TB"]);
+        // Until the finalization, the clients write plaintext.
+        std::thread::sleep(options.duration / 3);
+        run_until_success(&["upgrade", "finalize"]);
+        run_until_success(&["volume", "encrypt", "data"]);
+    });
+    let report = check_history(&history.unwrap());
+    println!("{report}");
+    assert!(report.violations.is_empty() && report.acknowledged_write_count > 0);
+}
+
+fn check_random_history(has_snapshots: bool) {
+    let directory = TempDir::with_prefix("heronfs-history-").unwrap();
+    let report = check_history(&record_history(&build_options(&directory, has_snapshots)).unwrap());
     assert!(report.violations.is_empty(), "{report}");
     assert!(report.acknowledged_write_count > 0 && !report.fault_counts.is_empty(), "{report}");
 }

@@ -21,11 +21,15 @@ const DENIED: i32 = 6;
 pub fn start_archived_cluster(archive_name: &str) -> TestCluster {
     TestCluster::start_with(PEER_COUNT, |options| {
         options.parameters = Default::default();
-        fs::create_dir(&options.directory).unwrap();
-        let mut extraction = Command::new("tar");
-        extraction.arg("-xzf").arg(format!("{FIXTURE_DIRECTORY}/{archive_name}"));
-        run_command(extraction.current_dir(&options.directory), &[]).expect_success();
+        extract_archive(archive_name, &options.directory);
     })
+}
+
+pub fn extract_archive(archive_name: &str, directory: &std::path::Path) {
+    fs::create_dir(directory).unwrap();
+    let mut extraction = Command::new("tar");
+    extraction.arg("-xzf").arg(format!("{FIXTURE_DIRECTORY}/{archive_name}"));
+    run_command(extraction.current_dir(directory), &[]).expect_success();
 }
 
 /// Repeats the commands in `expected.json`. A JSON record may have gained fields.

@@ -14,7 +14,7 @@ use heronfs_workload::ListedFile;
 use serde_json::Value;
 
 use crate::fault_run::clients::parse_listing;
-use crate::fault_run::{CHUNK_BYTES, wait_until};
+use crate::fault_run::wait_until;
 
 const MAX_COPIES: usize = heronfs_proto::MAX_COPIES as usize;
 /// The promised time from the end of churn until every chunk has 3 to 6 copies.
@@ -58,7 +58,7 @@ fn scan_listed_copies(cluster: &LocalCluster, should_verify: bool) -> Result<Opt
     for file in files {
         let Some(blob_id) = file.blobs.first() else { continue };
         let blob_id: BlobId = blob_id.parse()?;
-        let indexes = 0..file.size.div_ceil(CHUNK_BYTES) as u32;
+        let indexes = 0..cluster.options().parameters.chunk_size.count_chunks(file.size);
         chunk_ids.extend(indexes.map(|index| ChunkId { blob_id, index }));
     }
     let table = cluster.scan_copies(|chunk| {

@@ -60,6 +60,8 @@ pub struct RunOptions {
     pub certificate_lifetime: Option<Duration>,
     /// With `certificate_lifetime`: the index peers are the 5 seeds, and further ones up to this number.
     pub index_peer_count: usize,
+    /// Whether `directory` has a stopped cluster, such as one of an earlier release, to use.
+    pub reopens_cluster: bool,
     /// No fault starts after this time.
     pub duration: Duration,
     /// The longest time for which a fault lasts.
@@ -84,6 +86,7 @@ impl RunOptions {
             has_snapshots: false,
             certificate_lifetime: None,
             index_peer_count: 0,
+            reopens_cluster: false,
             duration: Duration::from_secs(60),
             max_fault_duration: Duration::from_secs(45),
             stable_duration: Duration::from_secs(20),
@@ -98,11 +101,23 @@ impl RunOptions {
 /// Runs clients under faults, reads every file once more, and counts the copies on disk.
 /// An error is a failure of the test set-up; violations are in the history.
 pub fn record_history(options: &RunOptions) -> Result<History> {
+    record_history_beside(options, |_| {})
+}
+
+/// Like [`record_history`], and runs `task` during the faults. The clients continue until it has ended.
+pub fn record_history_beside(
+    options: &RunOptions,
+    task: impl FnOnce(&LocalCluster) + Send,
+) -> Result<History> {
     record_scenario(options, |injector, history| {
-        while injector.run_start.elapsed() < options.duration {
-            injector.inject_fault(history)?;
-        }
-        Ok(())
+        let cluster = injector.cluster;
+        thread::scope(|scope| {
+            scope.spawn(|| task(cluster));
+            while injector.run_start.elapsed() < options.duration {
+                injector.inject_fault(history)?;
+            }
+            Ok(())
+        })
     })
 }
 
@@ -190,7 +205,11 @@ fn run_clients(
 
 fn start_cluster(options: &RunOptions) -> Result<LocalCluster> {
     let directory = options.directory.join("cluster");
-    ensure!(!directory.exists(), "{} exists, expected a new directory", directory.display());
+    ensure!(
+        options.reopens_cluster || !directory.exists(),
+        "{} exists, expected a new directory",
+        directory.display()
+    );
     let mut cluster_options =
         ClusterOptions::new(options.program.clone(), directory, options.peer_count);
     cluster_options.parameters.chunk_size = ChunkSize::try_from(CHUNK_BYTES)?;

@@ -1,0 +1,168 @@
+//! The export of an index, and its import after the loss of its voters.
+
+use std::io::{Read, Write};
+
+use bytes::Bytes;
+use heronfs_proto::consensus::{
+    ExportSummary, GroupRequest, GroupResponse, ImportPage, RecordPage,
+};
+use heronfs_proto::index::{IndexError, IndexRequest, Query, Reply};
+use heronfs_proto::path::Name;
+use heronfs_proto::{BootTime, Contact, RingKey};
+use heronfs_routing::{Group, IndexCall};
+
+use super::export_format::{ExportReader, write_end, write_header, write_page};
+use super::{PEER_TIMEOUT, RecoveryOutcome};
+use crate::{Client, Error, ErrorKind, Result};
+
+fn describe_refusal(peer: Contact, response: GroupResponse) -> Error {
+    let cause = match response {
+        GroupResponse::Unavailable(cause) => cause,
+        GroupResponse::NotMember => "it does not store the index".to_owned(),
+        GroupResponse::AlreadyExists(_) => "it stores another state of the index".to_owned(),
+        other => return Error::from_unexpected_reply(other),
+    };
+    Error::Unavailable(format!("peer {}: {cause}", peer.address))
+}
+
+impl Client {
+    /// Writes the index of `volume`, or else the root index, to `output`, which may block. It has every
+    /// write that was acknowledged before the call. For administrators.
+    ///
+    /// The output has all names and blob keys in plaintext, so the caller must encrypt it.
+    pub async fn export_index(
+        &self,
+        volume: Option<&Name>,
+        mut output: impl Write,
+    ) -> Result<ExportSummary> {
+        self.require_admin_role()?;
+        let key = RingKey::from_volume_name(volume.map_or("", Name::as_str));
+        let transfer_id = rand::random();
+        let (source, (summary, mut data, mut next)) =
+            self.start_export(volume.map_or(Group::Root, Group::from), key, transfer_id).await?;
+        let wrap_error = |cause| Error::from_io("cannot write the export", cause);
+        write_header(&mut output, &summary).map_err(wrap_error)?;
+        loop {
+            write_page(&mut output, &data).map_err(wrap_error)?;
+            let Some(cursor) = next else { break };
+            (_, data, next) = self.fetch_records(source, key, transfer_id, cursor).await?;
+        }
+        write_end(&mut output).map_err(wrap_error)?;
+        Ok(summary)
+    }
+
+    /// Returns a member whose state is current, and its first page. It prefers a follower.
+    async fn start_export(
+        &self,
+        group: Group,
+        key: RingKey,
+        transfer_id: u64,
+    ) -> Result<(Contact, (ExportSummary, Bytes, Option<Bytes>))> {
+        let request = IndexRequest::from_query(Query::GetSequence);
+        let call = IndexCall::new(BootTime::now(), self.router(), group, request, self.timeout());
+        let response = self.create_call_driver().run_procedure(call).await?;
+        response.result?;
+        let mut members = self.list_stored_members(key).await?;
+        let latest_index = members.iter().map(|(_, report)| report.applied_index).max();
+        members.sort_by_key(|(contact, report)| {
+            let is_behind = Some(report.applied_index) < latest_index;
+            (report.leader.is_none(), is_behind, report.leader == Some(contact.peer_id))
+        });
+        let mut error = Error::Unavailable("no reachable voter has the current index".to_owned());
+        for (member, _) in members {
+            match self.fetch_records(member, key, transfer_id, Bytes::new()).await {
+                Ok(page) if page.0.sequence >= response.sequence => return Ok((member, page)),
+                Ok(_) => {}
+                Err(cause) => error = cause,
+            }
+        }
+        Err(error)
+    }
+
+    async fn fetch_records(
+        &self,
+        source: Contact,
+        key: RingKey,
+        transfer_id: u64,
+        cursor: Bytes,
+    ) -> Result<(ExportSummary, Bytes, Option<Bytes>)> {
+        let request = GroupRequest::ExportRecords { key, transfer_id, cursor };
+        match self.call_group_member(source, request).await? {
+            GroupResponse::Records { summary, data, next } => Ok((summary, data.0, next)),
+            response => Err(describe_refusal(source, response)),
+        }
+    }
+
+    /// Restores the index in `export`, whose reads may block, by a forced recovery. For administrators.
+    ///
+    /// It changes nothing if the index has a quorum, or a reachable peer has a later state. The reclaim
+    /// of older blobs stays suspended until `Mutation::ConfirmRecovery`. A repeat completes an
+    /// interrupted import.
+    pub async fn import_index(&self, export: ExportReader<impl Read>) -> Result<RecoveryOutcome> {
+        self.require_admin_role()?;
+        let summary = export.summary().clone();
+        let key = summary.group_id.ring_key();
+        if self.check_quorum(key).await.is_ok() {
+            return Ok(RecoveryOutcome::NotRequired);
+        }
+        self.check_not_deleted(&summary).await?;
+        let members = self.list_stored_members(key).await?;
+        match members.into_iter().max_by_key(|(_, report)| report.last_position) {
+            Some((peer, report)) if report.last_position > summary.position => {
+                return Err(Error::Index(IndexError::InvalidRequest(format!(
+                    "peer {} has a later state of the index than the export; `heronfs volume \
+                     recover --force` continues from that",
+                    peer.address
+                ))));
+            }
+            Some((_, report)) if report.last_position == summary.position => {}
+            _ => self.send_export(export).await?,
+        }
+        let outcome = self.force_recovery(key).await?;
+        // This waits until the group has grown to enough voters for a write.
+        self.query(Group::Key(key), Query::GetSequence).await?;
+        Ok(outcome)
+    }
+
+    /// The root index may be lost too, so only its answer prevents an import.
+    async fn check_not_deleted(&self, summary: &ExportSummary) -> Result<()> {
+        let Some(name) = &summary.name else { return Ok(()) };
+        let query = Query::GetDeletedVolume(summary.group_id);
+        match self.with_timeout(PEER_TIMEOUT).query(Group::Root, query).await {
+            Ok(Reply::DeletedVolume(Some(_))) => Err(Error::InvalidArgument(format!(
+                "the exported volume /{name} was deleted, and its chunks with it"
+            ))),
+            Err(error) if error.kind() != ErrorKind::Unavailable => Err(error),
+            _ => Ok(()),
+        }
+    }
+
+    /// Stores `export` on the first index peer that accepts it.
+    async fn send_export(&self, mut export: ExportReader<impl Read>) -> Result<()> {
+        let (summary, transfer_id) = (export.summary().clone(), rand::random());
+        let mut candidates = self.list_candidates(summary.group_id.ring_key()).await?;
+        let mut is_first = true;
+        while let Some((data, is_last)) =
+            export.read_page().map_err(|cause| Error::from_io("cannot read the export", cause))?
+        {
+            let (summary, data) = (summary.clone(), RecordPage(data));
+            let page = ImportPage { summary, transfer_id, data, is_first, is_last };
+            candidates = vec![self.send_page(&candidates, page).await?];
+            is_first = false;
+        }
+        Ok(())
+    }
+
+    async fn send_page(&self, candidates: &[Contact], page: ImportPage) -> Result<Contact> {
+        let mut error = Error::Unavailable("no index peer is reachable".to_owned());
+        for &peer in candidates {
+            match self.call_group_member(peer, GroupRequest::ImportRecords(page.clone())).await {
+                Ok(GroupResponse::Imported) => return Ok(peer),
+                Ok(response) => error = describe_refusal(peer, response),
+                Err(Error::Denied(cause)) => return Err(Error::InvalidArgument(cause)),
+                Err(cause) => error = cause,
+            }
+        }
+        Err(error)
+    }
+}

@@ -1,0 +1,139 @@
+//! `heronfs volume export` and `heronfs volume import`.
+
+use std::fs;
+use std::time::Duration;
+
+use age::secrecy::ExposeSecret;
+use age::x25519::Identity;
+use heronfs_proto::BlobId;
+use heronfs_proto::index::{BlobStatus, Query, Reply};
+use tokio::runtime::Runtime;
+
+use crate::access_control::{DENIED, create_user};
+use crate::administration::create_admin_client;
+use crate::fixture::{CHUNK_BYTES, Finished, TestCluster, generate_content, wait_until};
+
+/// Writes a new private key to the file `name`, and returns the argument with its public key.
+#[expect(deprecated, reason = "it is the default kind of key of age-keygen")]
+fn create_key(cluster: &TestCluster, name: &str) -> String {
+    let identity = Identity::generate();
+    let text = format!("# a comment\r\n{}\r\n", identity.to_string().expose_secret());
+    fs::write(cluster.get_local_path(name), text).unwrap();
+    format!("--recipient={}", identity.to_public())
+}
+
+fn import_index(cluster: &TestCluster, volume: &str, file: &str) -> Finished {
+    cluster.run(&["volume", "import", volume, file, "--identity=key"])
+}
+
+/// Deletes the index database of each peer at `indexes`, while all of them are stopped.
+fn destroy_indexes(cluster: &TestCluster, indexes: &[usize]) {
+    cluster.kill_peers(indexes);
+    for &index in indexes {
+        fs::remove_file(cluster.peers()[index].data_directory().join("index.redb")).unwrap();
+    }
+    cluster.restart_peers(indexes).unwrap();
+}
+
+#[test]
+#[ignore = "unfinished"]
+fn import_restores_a_cluster_that_has_lost_every_index_peer_and_reclaims_nothing_until_confirmed() {
+    let cluster = TestCluster::start_with(11, |options| {
+        options.certificate_lifetime = Some(Duration::from_secs(86_400));
+        options.peer_arguments = vec!["--cache-size=0".to_owned()];
+    });
+    // Their targets make the export longer than one page.
+    let tree = cluster.get_local_path("tree");
+    fs::create_dir(&tree).unwrap();
+    for index in 0..400 {
+        std::os::unix::fs::symlink("t".repeat(4000), tree.join(index.to_string())).unwrap();
+    }
+    cluster.run(&["put", "-r", "tree", "/data/tree"]).expect_success();
+    let content = generate_content("exported", 3 * CHUNK_BYTES);
+    let exported_version = cluster.put("/data/undisclosed-name", &content)["version"].as_u64();
+    let recipients = ["other-key", "key"].map(|name| create_key(&cluster, name));
+    for (volume, file) in [("data", "data.age"), ("/", "root.age")] {
+        cluster
+            .run(&["volume", "export", volume, file, &recipients[0], &recipients[1]])
+            .expect_success();
+    }
+    let export = fs::read(cluster.get_local_path("data.age")).unwrap();
+    assert!(export.len() > 1 << 20 && !String::from_utf8_lossy(&export).contains("undisclosed"));
+    let lost = cluster.put("/data/lost", &content);
+    let lost_id: BlobId = lost["blobs"][0].as_str().unwrap().parse().unwrap();
+    import_index(&cluster, "data", "data.age").expect_failure(1, "has a quorum");
+    cluster.assert_content("/data/lost", &content);
+
+    let index_peers = [0, 1, 2, 3, 4];
+    cluster.kill_peers(&index_peers);
+    index_peers.iter().for_each(|&index| cluster.peers()[index].wipe().unwrap());
+    cluster.restart_peers(&index_peers).unwrap();
+    fs::write(cluster.get_local_path("truncated.age"), &export[..export.len() - 1]).unwrap();
+    import_index(&cluster, "data", "truncated.age").expect_failure(1, "cannot read the export");
+    import_index(&cluster, "/", "root.age").expect_success();
+    import_index(&cluster, "data", "data.age").expect_success();
+
+    cluster.assert_content("/data/undisclosed-name", &content);
+    assert_eq!(cluster.list_paths("/data").len(), 402);
+    assert!(
+        cluster.put("/data/new", b"new")["version"].as_u64()
+            > lost["version"].as_u64().max(exported_version)
+    );
+    let runtime = Runtime::new().unwrap();
+    let client = create_admin_client(&cluster, &runtime);
+    let reply =
+        runtime.block_on(client.query(lost_id.volume_id, Query::GetBlobStatuses(vec![lost_id])));
+    assert_eq!(reply.unwrap(), Reply::BlobStatuses(vec![BlobStatus::Unknown]));
+    let has_lost_chunks = || cluster.list_holders().keys().any(|it| it.blob_id == lost_id);
+    assert!(has_lost_chunks());
+    cluster.run(&["volume", "recover", "data", "--confirm"]).expect_success();
+    cluster.run(&["volume", "create", "other"]).expect_success();
+    wait_until(|| (!has_lost_chunks()).then_some(()).ok_or("the lost blob is stored".to_owned()));
+    cluster.assert_content("/data/undisclosed-name", &content);
+}
+
+#[test]
+fn import_never_replaces_a_later_state_that_a_peer_still_has() {
+    let cluster = TestCluster::start(5);
+    let recipient = create_key(&cluster, "key");
+    cluster.run(&["volume", "export", "data", "data.age", &recipient]).expect_success();
+    cluster.put("/data/later", b"later");
+    wait_until(|| {
+        let voters = cluster.run(&["volume", "voters", "data", "--json"]).expect_json_lines();
+        let is_current = voters.iter().all(|it| it["last_index"] == voters[0]["last_index"]);
+        is_current.then_some(()).ok_or(format!("{voters:?}"))
+    });
+    destroy_indexes(&cluster, &[0, 1, 2, 3]);
+    import_index(&cluster, "data", "data.age").expect_failure(2, "has a later state");
+    cluster.run(&["volume", "recover", "data", "--force"]).expect_success();
+    cluster.assert_content("/data/later", b"later");
+}
+
+#[test]
+fn export_and_import_refuse_bad_input_and_keep_an_earlier_file() {
+    let cluster = TestCluster::start(3);
+    let (recipient, _) = (create_key(&cluster, "key"), create_key(&cluster, "wrong-key"));
+    let export = |arguments: &[&str]| cluster.run(&[&["volume", "export"], arguments].concat());
+    export(&["data", "data.age", &recipient]).expect_success();
+    create_user(&cluster, "helga", "write");
+    export(&["data", "data.age", &recipient, "--credential=helga.pem"])
+        .expect_failure(DENIED, "helga");
+    export(&["missing", "data.age", &recipient]).expect_failure(3, "not found");
+    export(&["data", "data.age", "--recipient=key"]).expect_failure(2, "starts with age1");
+    export(&["data", ".", &recipient]).expect_failure(2, "not a regular file");
+
+    let check = |volume, file, key| {
+        cluster.run(&["volume", "import", volume, file, "--identity", key, "--dry-run", "--json"])
+    };
+    assert_eq!(check("data", "data.age", "key").expect_json()["volume"], "data");
+    check("other", "data.age", "key").expect_failure(2, "not that of /other");
+    check("data", "data.age", "wrong-key").expect_failure(1, "cannot read the export");
+    check("data", "key", "key").expect_failure(1, "cannot read the export");
+    check("data", "data.age", "data.age").expect_failure(1, "cannot read the key");
+
+    cluster.run(&["volume", "delete", "data"]).expect_success();
+    wait_until(|| {
+        let stderr = import_index(&cluster, "data", "data.age").get_stderr();
+        stderr.contains("was deleted").then_some(()).ok_or(stderr)
+    });
+}

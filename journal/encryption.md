@@ -1,0 +1,80 @@
+# Encryption of blobs
+
+A stolen workstation had the plaintext of its chunks and of its cache. The design is in `docs/architecture/encryption.md`. All figures are measured on
+3 cores of an AMD EPYC with VAES and AVX-512, beside other jobs, with aws-lc-rs 1.20.
+
+## The cipher
+
+The estimate assumed that CTR is cheaper than GCM, because it has no GHASH. That is wrong for aws-lc on this processor: only its GCM has 512-bit code.
+
+| GB/s on one core, in the processor's cache | 4 KiB | 64 KiB |
+|---|---|---|
+| AES-256-CTR, in place | 6.6 | 6.8 |
+| AES-256-CTR, to another buffer, with a new key schedule for each call | 5.4 | 6.6 |
+| AES-128-CTR, in place | 8.5 | 9.5 |
+| AES-256-GCM, to another buffer | 9.0 | 13.1 |
+| The same with a new key schedule for each call | 6.4 | 12.6 |
+| AES-128-GCM, to another buffer | 9.9 | 13.7 |
+
+So the counter blocks are those of GCM, and either implementation gives the same bytes. GCM cannot start inside a block, so a short range uses CTR, as does a
+processor without VAES. The tag never leaves the function, so it reveals nothing. AES-128 gains 5% with GCM, which does not pay for the shorter key. A key schedule
+for each block costs 4%, and in return no cipher state is cached: a version of 10,000 parts has only its 10,000 keys.
+
+Storing the GCM tags was rejected. They would change lengths and offsets, and the hash tree already authenticates each block.
+
+## What it costs
+
+One build, with a temporary switch that skipped the key; 3 peers on tmpfs; the client's processor seconds for each GB, as the median and the range.
+
+| | plaintext | encrypted | difference |
+|---|---|---|---|
+| `cat`, 240 MB | 0.66 (0.47 to 0.99) | 0.83 (0.67 to 1.24) | +26% |
+| `cat`, 480 MB | 0.60 (0.49 to 0.90) | 0.82 (0.64 to 1.11) | +37% |
+| `put`, 240 MB | 1.53 (1.31 to 1.58) | 1.86 (1.73 to 1.90) | +22% |
+| `put`, 480 MB, striped | 1.30 (1.18 to 1.39) | 1.36 (1.31 to 1.40) | +5% |
+
+The estimate for a reader was +20% of 1.01 s. The absolute cost is about that, 0.17 to 0.22 s, and the share is larger because this processor reads more cheaply.
+A profile of 2.4 GB has 7,250 samples for plaintext and 9,250 with encryption. Of the additional 2,000, the cipher has 1,134, which is 0.094 s for each GB
+against a bound of 0.076 s from the table. Zeroing new pages has 420, probably because the slower consumer leaves more read-ahead in memory.
+
+What stands in the way of less: the cipher is a second AES pass beside TLS, on the consumer's thread, which bounds one stream at about 10 GB/s. Decrypting in place on
+the verifying threads would save the output buffer, but the block cache and other readers need the ciphertext.
+
+A writer hashes twice, the plaintext for `b3sum` and the ciphertext for the index. A striped blob did that already, so there only the cipher is new.
+
+## Where the key is
+
+| option | for | against |
+|---|---|---|
+| In each entry's extent | No further record to read at an open. | A copy in every version, stored outcome and listing: 33 more bytes for each listed file, and a key that outlives its last version in the outcomes. |
+| **In the blob's record** | One copy, deleted with the blob. | One read for each blob at an open. |
+
+## How a writer learns that it must encrypt
+
+The first plan used the query with which a client decides to stripe. That gives up after a short timeout, which is harmless for striping, and would have stored
+plaintext whenever the root index was slow. Every reply of an index now states its feature level. A chunk that is ready before the first reply waits for the allocation,
+which it needs anyway. The same field made the root query for packs unnecessary.
+
+## Converting old data
+
+| option | result |
+|---|---|
+| Commit each file again | New version numbers and times, no retained or snapshot versions, and copies no longer share a blob. |
+| Visit every record with an entry, and rewrite its extents | Six kinds of records, whose counts for the quota, superseded versions, parts and blocks are all by blob ID. A rename moves a record behind the cursor. A blob with a million references needs many commands, with both blobs charged meanwhile. |
+| **One record that forwards the blob** | One command for each blob, whatever refers to it. It costs one more read for each converted blob in a reply, for good. |
+
+The counter is the stored offset and not the content's, so the conversion copies a blob without knowing its striping, which only the entries have.
+
+Keeping the original for an hour is not enough for a mount, whose open files last for days. A renewal therefore names the replacement, and a reader moves to it.
+
+S3 derives the ETag of an edited file from its blob IDs, so replies also have the original's ID.
+
+## Export and import
+
+| question | options | choice |
+|---|---|---|
+| What is exported | A listing through queries; the records | The records. A listing is not of one instant, and lacks retained versions, snapshots and the counters that keep IDs unique. |
+| The file | age; HPKE and a chunked AEAD from aws-lc | age. Its `age-keygen` and `age --decrypt` work without heronfs, and it detects truncation. It adds a second provider of cryptography, which only these two commands use. |
+| Starting the epoch | Apply it to the imported state; run the forced recovery | The forced recovery. Otherwise the imported state would differ from that of a returning voter at the same log position. |
+| The imported configuration | The original voters; only the importing peer | Only that peer. With the original voters, two wiped peers at their old addresses could complete an ordinary recovery, which starts no epoch. |
+| A signature | By the administrator; none | None. An expired or revoked signer must not prevent a restore. Whoever has the public key can therefore forge an export. |
