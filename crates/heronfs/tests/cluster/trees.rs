@@ -1,5 +1,7 @@
 //! `put -r` and `get -r`.
 
+mod instrument;
+
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::fs::{self, File, Permissions};
