@@ -3,7 +3,7 @@
 use std::fs;
 use std::io;
 use std::os::unix::fs::{MetadataExt, chown};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use heronfs_namespace::StorageError;
 
@@ -46,20 +46,29 @@ impl FileStorage {
         }
         let copy = Self::new(self.path.with_extension("salvaged.redb"));
         let copied_log_path = copy.path.with_extension(LOG_EXTENSION);
-        let copy_files = || {
-            fs::copy(&state_path, &copy.path)?;
-            // The administrator may be root, and the peer another user.
-            let metadata = state_path.metadata()?;
-            chown(&copy.path, Some(metadata.uid()), Some(metadata.gid()))?;
-            if log_path.try_exists()? {
-                fs::copy(&log_path, &copied_log_path)?;
-            }
-            Ok(())
-        };
         let convert_io_error = |error| SalvageError::Io(state_path.clone(), error);
-        let result = copy_files().map_err(convert_io_error).and_then(|()| {
-            let defect = merge_log_prefix(&copy)
-                .map_err(|error| SalvageError::Storage(state_path.clone(), error))?;
+        let merge_copy = |log_path: &Path| {
+            let copy_files = || {
+                fs::copy(&state_path, &copy.path)?;
+                // The administrator may be root, and the peer another user.
+                let metadata = state_path.metadata()?;
+                chown(&copy.path, Some(metadata.uid()), Some(metadata.gid()))?;
+                let _ = fs::remove_file(&copied_log_path);
+                if log_path.try_exists()? {
+                    fs::copy(log_path, &copied_log_path)?;
+                }
+                Ok(())
+            };
+            copy_files().map_err(convert_io_error)?;
+            merge_log_prefix(&copy)
+                .map_err(|error| SalvageError::Storage(state_path.clone(), error))
+        };
+        // The administrator may have put the log back under its own name, where the next start overwrites it.
+        let merged = match merge_copy(&self.path.with_extension(LOG_EXTENSION)) {
+            Ok(Some(_)) | Err(_) if log_path.exists() => merge_copy(&log_path),
+            result => result,
+        };
+        let result = merged.and_then(|defect| {
             fs::rename(&copy.path, &self.path).map_err(convert_io_error)?;
             sync_parent_directory(&self.path).map_err(convert_io_error)?;
             Ok(defect)

@@ -21,7 +21,7 @@ pub fn run(Arguments { data_dir }: Arguments, context: &Context) -> anyhow::Resu
     let defect = heronfs_peer::salvage_index(&data_dir)?;
     let text = match defect {
         Some(defect) => format!("restored the index without its latest writes: {defect}"),
-        None => "restored the index".to_owned(),
+        None => "restored the index; start this peer before those that lack writes".to_owned(),
     };
     let mut output = context.open_output();
     output.write_record(&json!({ "is_complete": defect.is_none() }), text)?;

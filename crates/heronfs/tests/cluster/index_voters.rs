@@ -213,9 +213,10 @@ fn index_is_salvaged_after_every_voter_has_lost_its_log() {
     cluster.kill_peers(&all_peers);
     all_peers.into_iter().for_each(|peer| fs::remove_file(get_path(peer, "redb")).unwrap());
     fs::rename(get_path(0, "moved"), get_path(0, "corrupt-wal")).unwrap();
+    fs::rename(get_path(1, "moved"), get_path(1, "wal")).unwrap();
     assert_eq!(
         all_peers.map(|peer| salvage(peer).expect_json()["is_complete"] == true),
-        [true, false, false]
+        [true, true, false]
     );
     cluster.restart_peers(&all_peers).unwrap();
     cluster.assert_content("/data/later", b"later");
