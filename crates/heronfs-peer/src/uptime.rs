@@ -16,8 +16,13 @@ const HOURS_PER_DAY: usize = 24;
 const RATED_NIGHT_COUNT: usize = 28;
 /// A shorter history includes no weekend for certain, and gives no tier.
 const MIN_NIGHT_COUNT: usize = 7;
-/// The earlier half only decides whether a peer near a limit keeps the better tier.
-const HISTORY_HOURS: usize = (2 * RATED_NIGHT_COUNT + 1) * HOURS_PER_DAY;
+/// A peer gains the best tier of a history only with at most [`MAX_PROMOTION_OFF_COUNT`] nights off in
+/// this many. One that is usually on has a perfect month 4 times in 10, and would attract copies.
+const PROMOTION_NIGHT_COUNT: usize = 2 * RATED_NIGHT_COUNT;
+const MAX_PROMOTION_OFF_COUNT: usize = 3;
+/// The earliest nights only decide whether a peer near a limit keeps the better tier.
+const MAX_NIGHT_COUNT: usize = PROMOTION_NIGHT_COUNT + RATED_NIGHT_COUNT;
+const HISTORY_HOURS: usize = (MAX_NIGHT_COUNT + 1) * HOURS_PER_DAY;
 /// The most nights off in [`RATED_NIGHT_COUNT`] for each tier of a history but the worst.
 const TIER_LIMITS: [(usize, AvailabilityTier); 3] = [
     (1, AvailabilityTier::RARELY_OFF),
@@ -26,6 +31,8 @@ const TIER_LIMITS: [(usize, AvailabilityTier); 3] = [
 ];
 /// A peer loses its tier only this many nights beyond the limit, so one weekend changes nothing.
 const HYSTERESIS_NIGHT_COUNT: usize = 3;
+/// More nights off in [`RATED_NIGHT_COUNT`] override the setting `always-on`, until one is left.
+const MAX_ALWAYS_ON_OFF_COUNT: usize = TIER_LIMITS[0].0 + HYSTERESIS_NIGHT_COUNT;
 /// Peers have habits if the variance of their nights off is this many times that of equal peers with
 /// independent nights. Equal peers that draw each weekend as a whole have a ratio of 1.9.
 const MIN_HABIT_VARIANCE_RATIO: f64 = 5.0;
@@ -74,34 +81,45 @@ impl UptimeHistory {
     pub fn rate_uptime(&self, is_always_on: bool) -> UptimeRating {
         let whole_hour_count =
             (self.end_time / HOUR_SECONDS).saturating_sub(self.start_time.div_ceil(HOUR_SECONDS));
-        let night_count = (whole_hour_count as usize / HOURS_PER_DAY).min(2 * RATED_NIGHT_COUNT);
+        let night_count = (whole_hour_count as usize / HOURS_PER_DAY).min(MAX_NIGHT_COUNT);
         if night_count < MIN_NIGHT_COUNT {
             return UptimeRating::from_setting(is_always_on);
         }
         // Bit `i` of an element is set if the peer was off during that hour `i` days ago.
-        let mut off_days = [0u64; HOURS_PER_DAY];
+        let mut off_days = [0u128; HOURS_PER_DAY];
         let past_hours = self.up_seconds.iter().rev().skip(1).take(night_count * HOURS_PER_DAY);
         for (age, &seconds) in past_hours.enumerate() {
             let is_off = u64::from(seconds) < HOUR_SECONDS / 2;
-            off_days[age % HOURS_PER_DAY] |= u64::from(is_off) << (age / HOURS_PER_DAY);
+            off_days[age % HOURS_PER_DAY] |= u128::from(is_off) << (age / HOURS_PER_DAY);
         }
         // Replaying the recent days gives the hysteresis without further stored state.
         let mut rating =
             UptimeRating { tier: AvailabilityTier::MOSTLY_OFF, ..UptimeRating::default() };
+        let mut is_overridden = false;
         for age in (0..=(night_count - MIN_NIGHT_COUNT).min(RATED_NIGHT_COUNT)).rev() {
             let observed_count = (night_count - age).min(RATED_NIGHT_COUNT);
-            let count_off = |days: &u64| (days >> age & ((1 << observed_count) - 1)).count_ones();
-            let off_count = off_days.iter().map(count_off).max().unwrap_or(0) as usize;
+            let count_nights_off = |window: usize| {
+                let counts =
+                    off_days.iter().map(|days| (days >> age & ((1 << window) - 1)).count_ones());
+                counts.max().unwrap_or(0) as usize
+            };
+            let off_count = count_nights_off(observed_count);
             let scaled_count = off_count * RATED_NIGHT_COUNT / observed_count;
             let best_tier = select_tier(scaled_count.saturating_sub(HYSTERESIS_NIGHT_COUNT));
+            let mut worst_tier = select_tier(scaled_count);
+            is_overridden = off_count > MAX_ALWAYS_ON_OFF_COUNT
+                || is_overridden && worst_tier > AvailabilityTier::RARELY_OFF;
+            if count_nights_off(PROMOTION_NIGHT_COUNT) > MAX_PROMOTION_OFF_COUNT {
+                worst_tier = worst_tier.max(AvailabilityTier::SOMETIMES_OFF);
+            }
             rating = UptimeRating {
-                tier: rating.tier.clamp(best_tier, select_tier(scaled_count)),
+                tier: rating.tier.clamp(best_tier, worst_tier),
                 off_night_count: off_count as u8,
                 observed_night_count: observed_count as u8,
                 is_always_on,
             };
         }
-        if is_always_on && rating.tier <= AvailabilityTier::SOMETIMES_OFF {
+        if is_always_on && !is_overridden && rating.tier <= AvailabilityTier::SOMETIMES_OFF {
             rating.tier = AvailabilityTier::ALWAYS_ON;
         }
         rating
@@ -261,17 +279,25 @@ mod tests {
     fn one_weekend_off_keeps_a_tier_that_it_would_not_earn() {
         assert_eq!(get_tier_name(60, false, |it| (50..53).contains(&it)), "rarely-off");
         assert_eq!(get_tier_name(60, false, |it| (50..55).contains(&it)), "sometimes-off");
-        assert_eq!(get_tier_name(60, false, |it| it < 35), "sometimes-off");
-        assert_eq!(get_tier_name(62, false, |it| it < 35), "rarely-off");
+    }
+
+    #[test]
+    fn best_tier_is_gained_only_after_two_good_months() {
+        assert_eq!(get_tier_name(87, false, |it| it < 35), "sometimes-off");
+        for night_count in 88..150 {
+            assert_eq!(get_tier_name(night_count, false, |it| it < 35), "rarely-off");
+        }
     }
 
     #[test]
     fn setting_applies_at_once_and_until_the_history_contradicts_it() {
         assert_eq!(get_tier_name(0, true, |_| false), "always-on");
         assert_eq!(get_tier_name(7, true, |it| it % 7 >= 4), "often-off");
-        assert_eq!(get_tier_name(69, true, |it| it >= 60), "always-on");
+        assert_eq!(get_tier_name(64, true, |it| it >= 60), "always-on");
+        assert_eq!(get_tier_name(65, true, |it| it >= 60), "sometimes-off");
         assert_eq!(get_tier_name(70, true, |it| it >= 60), "often-off");
-        assert_eq!(get_tier_name(92, true, |it| (60..70).contains(&it)), "always-on");
+        assert_eq!(get_tier_name(96, true, |it| (60..70).contains(&it)), "sometimes-off");
+        assert_eq!(get_tier_name(97, true, |it| (60..70).contains(&it)), "always-on");
         let history = record_nights(70, |it| it >= 60);
         assert!(
             history.rate_uptime(true).describe_override().unwrap().contains("10 of the last 28")

@@ -23,10 +23,14 @@ const MAJORITY_COUNT: usize = TARGET_VOTER_COUNT / 2 + 1;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct VoterRank {
     defects: GroupDefects,
+    /// It lacks the setting `always-on`. After a power cut, 7 voters must start by themselves.
+    is_without_setting: bool,
     is_near_end: bool,
     tier: AvailabilityTier,
     /// Its disk is known to be slow or full.
     pub is_slow: bool,
+    /// Its tier is one that stays on, but it was off for a few nights: its habits may have changed.
+    was_off: bool,
     zone_voter_count: usize,
     distance: u64,
     /// The best tier among the candidates. It is `None` beside a peer of 0.2.0, which as the leader
@@ -80,9 +84,11 @@ impl VoterRank {
                     && best_tier.is_some_and(|best_tier| tier != best_tier),
                 zone_excess: zone_voter_count.saturating_sub(1),
             },
+            is_without_setting: tier != AvailabilityTier::ALWAYS_ON,
             is_near_end: index >= inner_count && index + inner_count < candidates.len(),
             tier,
             is_slow: false,
+            was_off: tier.stays_on() && peer.off_night_count > Some(1),
             zone_voter_count,
             distance: key.distance_to(peer.peer_id().ring_key()),
             best_tier,
@@ -238,6 +244,18 @@ mod tests {
     fn best_tier_gets_a_majority_in_two_zones_and_a_minority_in_one() {
         assert_eq!(count_replacements(0, 2, 4), 5);
         assert_eq!(count_replacements(0, 1, 4), 4);
+    }
+
+    #[test]
+    fn always_on_peers_rank_by_nights_off_and_ahead_of_others_even_at_the_end() {
+        let get_tier_index = |index| usize::from(!matches!(index, 0..7 | 20));
+        let mut candidates = build_candidates((0..40).map(|index| (get_tier_index(index), index)));
+        Arc::make_mut(&mut candidates[5]).off_night_count = Some(3);
+        let voter_ids = Vec::from_iter(candidates[..5].iter().map(|it| it.peer_id()));
+        let mut indexes = Vec::from_iter(5..candidates.len());
+        indexes
+            .sort_by_key(|&index| VoterRank::new(KEY, &candidates, &voter_ids, &candidates[index]));
+        assert_eq!(indexes[..3], [6, 5, 20]);
     }
 
     #[test]

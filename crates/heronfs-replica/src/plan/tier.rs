@@ -56,10 +56,10 @@ pub fn select_tier_move<'a>(
     })
 }
 
-/// Returns whether `holders` would have enough copies on `tier` but for one that is a tier worse.
+/// Returns whether `holders` would have enough copies on `tier` but for two that are a tier worse.
 /// Luck demotes holders and promotes other peers every week, so that moves nothing.
 fn is_nearly_covered(holders: &[&PeerInfo], tier: AvailabilityTier) -> bool {
     let tiers = holders.iter().map(|holder| holder.get_availability_tier());
-    tiers.clone().filter(|it| *it <= tier).count() + 1 >= BEST_TIER_COPY_COUNT
+    tiers.clone().filter(|it| *it <= tier).count() + 2 >= BEST_TIER_COPY_COUNT
         && tiers.filter(|it| !tier.is_worth_move_from(*it)).count() >= BEST_TIER_COPY_COUNT
 }
