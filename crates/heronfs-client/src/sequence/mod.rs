@@ -13,7 +13,7 @@ mod spare_blobs;
 mod splice;
 mod splice_plan;
 
-pub use heronfs_routing::select_part_holders;
+pub use heronfs_routing::{Router, select_part_holders};
 
 pub use allocation::Allocation;
 pub use blob_upload::{BlobUpload, ChunkTransfer, StoredBlob};

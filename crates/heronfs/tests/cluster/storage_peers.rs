@@ -1,5 +1,7 @@
 //! What the credential of a storage peer achieves in a process that ignores the peer's rules.
 
+mod forged_statements;
+
 use std::fs;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
@@ -86,8 +88,19 @@ struct Impostor {
 
 impl Impostor {
     fn start(
-        (credential, address): (Credential, SocketAddr),
+        stolen: (Credential, SocketAddr),
         answer_request: impl Fn(&Request) -> Response + Send + 'static,
+    ) -> Self {
+        Self::start_with_handler(stolen, move |_, event| {
+            if let ControlEvent::Request { request, responder, .. } = event {
+                responder.reply(answer_request(&request));
+            }
+        })
+    }
+
+    fn start_with_handler(
+        (credential, address): (Credential, SocketAddr),
+        handle_event: impl Fn(&ControlPool, ControlEvent) + Send + 'static,
     ) -> Self {
         let (runtime, network) = (Runtime::new().unwrap(), Network::new(&credential).unwrap());
         let context = runtime.enter();
@@ -102,9 +115,7 @@ impl Impostor {
                     connection = Listener::accept(&mut listener) => serving_pool.adopt_connection(connection),
                     Some(event) = events.recv() => {
                         log.lock().unwrap().push(format!("{event:?}"));
-                        if let ControlEvent::Request { request, responder, .. } = event {
-                            responder.reply(answer_request(&request));
-                        }
+                        handle_event(&serving_pool, event);
                     }
                 }
             }
