@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use heronfs_proto::BlobId;
+use heronfs_proto::{BLOCK_BYTES, BlobId};
 
 use crate::block::{Block, BlockId};
 use crate::block_set::BlockSet;
@@ -32,11 +32,18 @@ pub(crate) struct BlockCache {
     insertion_order: VecDeque<BlockId>,
     used_bytes: usize,
     is_reduced: bool,
+    extra_bytes: usize,
 }
 
 impl BlockCache {
     pub fn set_reduced(&mut self, is_reduced: bool) {
         self.is_reduced = is_reduced;
+    }
+
+    /// Adds `block_count` blocks to the capacity, instead of the previous ones.
+    pub fn set_extra_capacity(&mut self, block_count: u64) {
+        self.extra_bytes = block_count as usize * BLOCK_BYTES;
+        self.evict_excess_blocks();
     }
 
     pub fn clear(&mut self) {
@@ -81,8 +88,12 @@ impl BlockCache {
         blob.indexes.insert(block_id.index);
         blob.blocks.insert(block_id.index, block);
         self.insertion_order.push_back(block_id);
+        self.evict_excess_blocks();
+    }
+
+    fn evict_excess_blocks(&mut self) {
         let capacity = if self.is_reduced { REDUCED_CAPACITY_BYTES } else { CAPACITY_BYTES };
-        while self.used_bytes > capacity {
+        while self.used_bytes > capacity + self.extra_bytes {
             self.evict_oldest_block();
         }
     }

@@ -189,12 +189,11 @@ impl Exchange {
         self.shared.state.lock().scheduler.reduce_cache();
     }
 
-    /// Adds verified `blocks` to the cache.
+    /// Adds verified `blocks` to the cache, and to the streams that wait for them.
     pub fn insert_blocks(&self, blocks: impl IntoIterator<Item = (BlockId, Block)>) {
-        let mut state = self.shared.state.lock();
-        for (block_id, block) in blocks {
-            state.scheduler.cache_mut().insert_block(block_id, block);
-        }
+        self.shared.update_scheduler(|scheduler, now| {
+            blocks.into_iter().for_each(|(id, block)| scheduler.insert_block(now, id, block));
+        });
     }
 
     /// Removes the blobs for which `is_removed` holds from the cache.
@@ -380,6 +379,11 @@ impl BlockStream {
     /// Returns how many blocks beyond the consumed ones should be pushed. It follows the link's rate.
     pub fn get_horizon(&self) -> u64 {
         self.shared.inspect_scheduler(Scheduler::get_horizon)
+    }
+
+    /// Returns the position of a block that no source will be asked for during the next disk read.
+    pub fn get_supply_end(&self) -> u64 {
+        self.shared.inspect_scheduler(|scheduler| scheduler.get_supply_end(self.stream_id))
     }
 
     /// Returns the number of blocks that have arrived from sources, in any order.

@@ -4,6 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
 use std::task::Poll;
+use std::time::Duration;
 
 use heronfs_net::{ConnectionKind, RevocationFollower};
 use heronfs_proto::read::{MissingCause, SharingReader};
@@ -78,5 +79,9 @@ impl BlockProvider for Scheduler {
 
     fn read_bitmap(&mut self, _: BootTime, blob_id: BlobId, words: &mut [BitmapWord]) {
         self.add_available_blocks(blob_id, words);
+    }
+
+    fn get_advertise_interval(&self) -> Duration {
+        self.estimate_advertise_interval()
     }
 }

@@ -30,6 +30,9 @@ const LOCAL_SOURCE_FACTOR: f64 = 0.02;
 /// that the readers fetch different blocks and then exchange them.
 const SPREAD_BLOCKS_PER_READER: usize = 24;
 const MAX_SPREAD_BLOCKS: usize = 384;
+/// The cost of another reader doubles for a block that is due this much later. That orders its
+/// fetches, and hardly changes which source is cheapest.
+const READER_LEAD_BLOCKS: f64 = 4096.0;
 
 /// A source that may get a request for a fetch of a stream.
 #[derive(Clone, Copy, Debug)]
@@ -81,13 +84,27 @@ impl Scheduler {
         let later = self.streams.range(self.last_served_stream_id + 1..);
         let earlier = self.streams.range(..=self.last_served_stream_id);
         let mut rankings = Vec::from_iter(later.chain(earlier).map(|(&id, _)| (id, None)));
-        while !rankings.is_empty() {
-            rankings.retain_mut(|(stream_id, ranking)| {
-                has_capacity(self) && {
-                    let ranking = ranking.get_or_insert_with(|| self.rank_sources(now, *stream_id));
-                    self.request_next_run(now, ranking, limits)
+        let mut turn = 0;
+        while !rankings.is_empty() && has_capacity(self) {
+            turn %= rankings.len();
+            self.last_served_stream_id = rankings[turn].0;
+            // The turn of any long stream goes to the one that is furthest behind its share.
+            let get_stream = |index: usize| &self.streams[&rankings[index].0];
+            let long_indexes = (0..rankings.len()).filter(|&index| get_stream(index).is_long);
+            let index = get_stream(turn)
+                .is_long
+                .then(|| long_indexes.min_by_key(|&index| get_stream(index).share_position))
+                .flatten()
+                .unwrap_or(turn);
+            let (stream_id, ranking) = &mut rankings[index];
+            let ranking = ranking.get_or_insert_with(|| self.rank_sources(now, *stream_id));
+            match self.request_next_run(now, ranking, limits) {
+                true => turn += 1,
+                false => {
+                    rankings.remove(index);
+                    turn -= usize::from(index < turn);
                 }
-            });
+            }
         }
         if has_capacity(self) {
             self.repeat_late_requests(now, true);
@@ -129,13 +146,16 @@ impl Scheduler {
             let fetch = &self.streams[&ranking.stream_id].fetches[fetch_index];
             let (blob_id, blob, source) =
                 (fetch.blob_id, &self.blobs[&fetch.blob_id], &self.sources[&source_id]);
-            let max_count = match source.is_holder() {
-                true => limits.get_holder_limit(blob.reader_ids.len()),
-                false => usize::MAX,
-            };
-            let free_count =
-                source.count_free_slots(now).min(max_count.saturating_sub(source.requests.len()));
-            let available = &blob.links[&source_id].available;
+            let free_count = source.count_free_slots(now);
+            let mut available = &blob.links[&source_id].available;
+            let mut own = BlockSet::default();
+            // The other chunks in a holder's memory are claimed.
+            if source.is_holder() && self.has_fast_reader(blob) {
+                let loads = blob.loads.iter().filter(|load| load.source_id == source_id);
+                loads.for_each(|load| own.set_range(load.blocks.clone(), true));
+                own.intersect(available);
+                available = &own;
+            }
             let words = iter_unrequested_words(blob, fetch, available).map(|(index, word)| {
                 match source.is_other_zone {
                     true => (index, word & !self.get_zone_word(now, blob, index)),
@@ -173,7 +193,8 @@ impl Scheduler {
             let run = first..aligned + run_length;
             let length = run.take_while(is_eligible).count() as u32;
             self.request_blocks(now, source_id, blob_id, first..first + length);
-            self.last_served_stream_id = ranking.stream_id;
+            let stream = self.streams.get_mut(&ranking.stream_id).expect("it was found above");
+            self.budget.charge_stream(stream, length);
             ranking.candidates.push(Candidate { is_exact: false, ..candidate });
             return true;
         }
@@ -194,7 +215,8 @@ impl Scheduler {
         let get_cost =
             |zone_cost| self.get_request_cost(now, source, zone_cost).unwrap_or(f64::INFINITY);
         if !blob.links[&source_id].stored.contains(earliest) {
-            return get_cost(self.get_zone_cost(source));
+            let lead = deadlines.get_lead(fetch, self.get_segment(fetch), earliest);
+            return get_cost(self.get_zone_cost(source)) * (1.0 + lead / READER_LEAD_BLOCKS);
         }
         // A block with one source crosses the zone's uplink however long it waits.
         let has_other_source = source.is_other_zone && {
@@ -212,18 +234,7 @@ impl Scheduler {
         source: &Source,
         zone_cost: f64,
     ) -> Option<f64> {
-        let holder_seconds = self.window.holders.get_block_seconds();
-        let factor = if source.is_local {
-            LOCAL_SOURCE_FACTOR
-        } else if !source.is_holder()
-            && self.window.is_fast()
-            && (f64::EPSILON..holder_seconds).contains(&source.block_seconds)
-        {
-            // A reader with a faster uplink than the holders' needs a longer queue to use it.
-            (source.block_seconds / holder_seconds).powi(2)
-        } else {
-            1.0
-        };
+        let factor = if source.is_local { LOCAL_SOURCE_FACTOR } else { 1.0 };
         (source.count_free_slots(now) > 0).then(|| source.estimate_cost(now, zone_cost) * factor)
     }
 
@@ -241,6 +252,7 @@ impl Scheduler {
         blob.iter_reader_links().filter(move |(source_id, link)| {
             let source = &self.sources[source_id];
             link.is_cache
+                && !source.is_saturated()
                 && !source.has_fixed_bandwidth()
                 && source.estimate_latency_seconds(now) < max_seconds
         })

@@ -128,6 +128,8 @@ pub(super) struct Blob {
     pub has_loaded_buffer: bool,
     /// The blocks of `loads` that have not arrived.
     pub assigned: BlockSet,
+    /// The chunks that holders have loaded for other readers, and when those should have them.
+    pub claims: BTreeMap<u32, BootTime>,
 }
 
 impl Blob {
@@ -147,6 +149,7 @@ impl Blob {
             is_cold: false,
             has_loaded_buffer: false,
             assigned: BlockSet::default(),
+            claims: BTreeMap::new(),
         }
     }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use heronfs_proto::{BootTime, CHUNKS_PER_SEGMENT};
 
 use super::Scheduler;
-use super::stream::Stream;
+use super::stream::{Stream, StreamId};
 
 /// A consumer permits at most this much read-ahead: 4 GiB.
 pub const MAX_READ_AHEAD_BLOCKS: u64 = 65_536;
@@ -30,6 +30,10 @@ const MIN_SEGMENT_HOLDERS: f64 = 2.0;
 pub(super) const MIN_DEEP_HOLDERS: f64 = 3.0;
 /// Bounds the lookups and the connections of a stream.
 pub(super) const MAX_HORIZON_SEGMENTS: usize = 32;
+/// A stream that could not use its share of the link makes up for at most this much: 256 MiB.
+const MAX_SHARE_LAG_BLOCKS: u64 = 4096;
+/// The lead of a cache's disk over the holders. At 1.5, it has the time in which a holder reads a chunk.
+const SUPPLY_LEAD_FACTOR: f64 = 1.5;
 /// The consumer gets up to 1 MiB at a time, because each wake-up costs as much as a block.
 const BATCH_BLOCKS: usize = 16;
 /// Batches become shorter beyond this many long streams, because a stalled consumer keeps its own.
@@ -49,6 +53,8 @@ pub(super) struct Budget {
     active_count: u64,
     /// The sum of [`get_link_weight`] over the active ones.
     link_weight: f64,
+    /// The blocks that a long stream would have requested by now with an equal share.
+    pub share_position: f64,
     updated_at: BootTime,
 }
 
@@ -65,6 +71,7 @@ impl Budget {
             long_count,
             active_count,
             link_weight,
+            share_position: 0.0,
             updated_at,
         }
     }
@@ -78,6 +85,16 @@ impl Budget {
     pub fn remove_long_stream(&mut self, block_count: u64) {
         self.link_weight -= get_link_weight(block_count);
         self.active_count = self.active_count.saturating_sub(1);
+    }
+
+    /// Records that `stream` has requested `block_count` blocks.
+    pub fn charge_stream(&mut self, stream: &mut Stream, block_count: u32) {
+        if stream.is_long {
+            self.share_position += f64::from(block_count) / self.active_count.max(1) as f64;
+            let (position, max_lag) = (self.share_position as u64, MAX_SHARE_LAG_BLOCKS);
+            stream.share_position = (stream.share_position + u64::from(block_count))
+                .clamp(position.saturating_sub(max_lag), position + max_lag);
+        }
     }
 
     pub fn get_batch_length(&self) -> usize {
@@ -98,7 +115,7 @@ impl Budget {
 
 impl Scheduler {
     /// Returns the number of holders that fill one stream's share of the link.
-    fn count_stream_holders(&self) -> f64 {
+    pub(super) fn count_stream_holders(&self) -> f64 {
         self.window.count_link_holders() / self.budget.count_shares()
     }
 
@@ -140,6 +157,16 @@ impl Scheduler {
         let segment_count = self.count_stream_holders().min(MAX_HORIZON_SEGMENTS as f64);
         ((segment_count * self.count_segment_blocks()) as u64)
             .clamp(MAX_WINDOW_BLOCKS, MAX_READ_AHEAD_BLOCKS)
+    }
+
+    /// Returns the position that is [`SUPPLY_LEAD_FACTOR`] times as far as a stream's window and its loads.
+    pub fn get_supply_end(&self, stream_id: StreamId) -> u64 {
+        let Some(stream) = self.find_stream(stream_id) else { return 0 };
+        let add_lead =
+            |position: u64, count: u64| position + (count as f64 * SUPPLY_LEAD_FACTOR) as u64;
+        let load_count = self.count_load_blocks(self.chunk_size.block_count());
+        add_lead(stream.consumed_count, self.budget.get_window_count())
+            .max(add_lead(stream.count_arrived_blocks(), load_count.into()))
     }
 
     /// Returns the position before which `stream` may look up segments and fetch blocks.
@@ -192,5 +219,10 @@ impl Scheduler {
             total_count -= stream.count_undelivered_blocks();
             stream.discard_read_ahead();
         }
+        // A peer keeps past blocks for readers that have yet to start, and a client for those it knows.
+        let is_shared =
+            self.is_cache() || self.blobs.values().any(|blob| !blob.reader_ids.is_empty());
+        let free_count = max_count.saturating_sub(total_count.max(TOTAL_WINDOW_BLOCKS));
+        self.cache.set_extra_capacity(free_count * u64::from(is_shared));
     }
 }

@@ -62,6 +62,11 @@ impl Deadlines {
         own_deadline.min(self.get_segment_deadline(fetch, segment, index))
     }
 
+    /// Returns the time until the deadline of the block at `index` of `fetch`.
+    pub fn get_lead(&self, fetch: &Fetch, segment: &Segment, index: u32) -> f64 {
+        (self.get_deadline(fetch, segment, index) - self.clock).max(0.0)
+    }
+
     /// Returns when the block at `index` is due for the later ones of `fetch` to be in time.
     fn get_segment_deadline(&self, fetch: &Fetch, segment: &Segment, index: u32) -> f64 {
         let later_count = fetch.count_later_pieces(index) as f64 * self.chunk_block_count;

@@ -7,9 +7,10 @@ use heronfs_proto::{BlobId, BootTime, CHUNKS_PER_SEGMENT};
 
 use super::Scheduler;
 use super::blob::{Blob, Link};
+use super::budget::MAX_WINDOW_BLOCKS;
+use super::shared_blocks::MIN_SHARING_READERS;
 use super::source::SourceId;
 use super::stream::Stream;
-use crate::block_set::get_range_word;
 
 /// A holder gets no further load of a blob while this many blocks of it wait for its disk.
 const MAX_PENDING_BLOCKS: usize = 48;
@@ -20,9 +21,6 @@ const DISK_TIME_WEIGHT: f64 = 2.0;
 /// Another zone costs at most this fraction of the loaded blocks' link time, so that the link does
 /// not idle while a holder of this zone reads its disk.
 const ZONE_SLACK_FRACTION: f64 = 0.25;
-/// A chunk needs no holder if this many readers have it. Each one's uplink also serves others, so
-/// fewer often cannot fill the link.
-pub(super) const MIN_SHARING_READERS: usize = 3;
 
 pub(super) enum LoadOutcome {
     Started,
@@ -36,13 +34,13 @@ pub(super) enum LoadOutcome {
 
 impl Scheduler {
     /// Starts a load of `blocks` at their cheapest holder, unless that is busy or readers have them.
-    /// With `segment_seconds`, an idle holder gets them instead if it needs less than that.
+    /// With `extra_seconds`, another holder gets them instead if it finishes at most that much later.
     pub(super) fn try_load(
         &mut self,
         now: BootTime,
         blob_id: BlobId,
         blocks: Range<u32>,
-        segment_seconds: Option<f64>,
+        extra_seconds: Option<f64>,
     ) -> LoadOutcome {
         let blob = &self.blobs[&blob_id];
         let Some((mut source_id, _)) = self.choose_holder(now, blob, &blocks) else {
@@ -59,31 +57,39 @@ impl Scheduler {
         {
             return LoadOutcome::Skipped;
         }
-        // A few readers with the links of holders cannot fill a fast link.
-        let has_room = self.window.is_fast() && !self.was_window_full;
-        let is_shared = !has_room && self.is_shared(blob, &blocks, MIN_SHARING_READERS);
-        if self.can_load_now(blob, source_id, &blocks)
-            && !self.has_backlog(now, blob, source_id)
-            && (!is_shared || self.is_holder_idle(source_id))
-        {
-            self.start_load(now, source_id, blob_id, blocks);
-            return LoadOutcome::Started;
-        }
-        if is_shared {
-            return LoadOutcome::Skipped;
-        }
-        let Some(segment_seconds) = segment_seconds else { return LoadOutcome::Blocked };
+        let is_ready =
+            |id: SourceId| self.can_load_now(blob, id, &blocks) && !self.has_backlog(now, blob, id);
         let is_idle = |id: SourceId| {
-            self.sources[&id].is_responsive(now, self.window.get_overdue_age())
-                && blob.loads.iter().all(|load| load.source_id != id)
-                && self.can_load_now(blob, id, &blocks)
+            self.sources[&id].is_responsive(now, self.window.get_overdue_age()) && is_ready(id)
         };
-        let costs = self.iter_holder_costs(now, blob, &blocks).filter(|&(id, _)| is_idle(id));
-        if let Some((source_id, cost)) = costs.min_by(|left, right| left.1.total_cmp(&right.1))
-            && cost < segment_seconds
-        {
+        let find_cheapest = |is_eligible: &dyn Fn(SourceId) -> bool| {
+            let costs = self.iter_holder_costs(now, blob, &blocks).filter(|it| is_eligible(it.0));
+            costs.min_by(|left, right| left.1.total_cmp(&right.1)).map(|(id, _)| id)
+        };
+        let is_shared = self.is_shared(blob, &blocks, MIN_SHARING_READERS);
+        let chosen_id = if is_shared && !self.window.is_fast() {
+            Some(source_id).filter(|&id| is_ready(id) && self.is_holder_idle(id))
+        } else if is_shared {
+            // The window has room only while those readers have all the requests that they can serve.
+            (!self.was_window_full && !blob.requested.contains(blocks.start))
+                .then(|| find_cheapest(&|id| is_ready(id) && self.is_holder_idle(id)))
+                .flatten()
+        } else if self.is_claimed(now, blob, &blocks) {
+            return LoadOutcome::Skipped;
+        } else if is_ready(source_id) {
+            Some(source_id)
+        } else if let Some(extra_seconds) = extra_seconds {
+            let get_seconds = |id| self.estimate_finish_seconds(now, blob, id, &blocks);
+            let max_seconds = get_seconds(source_id) + extra_seconds;
+            find_cheapest(&|id| is_idle(id) && get_seconds(id) <= max_seconds)
+        } else {
+            return LoadOutcome::Blocked;
+        };
+        if let Some(source_id) = chosen_id {
             self.start_load(now, source_id, blob_id, blocks);
             return LoadOutcome::Started;
+        } else if is_shared {
+            return LoadOutcome::Skipped;
         }
         let segment_blocks = self.chunk_size.block_count() * CHUNKS_PER_SEGMENT;
         let later = blocks.end..blocks.end.next_multiple_of(segment_blocks);
@@ -98,7 +104,8 @@ impl Scheduler {
         }
     }
 
-    /// Returns the time that the holders of a fetch need from `blocks` on, if they delay the stream.
+    /// Returns the time that the holders of a fetch need for its chunks after `blocks` in the window,
+    /// if the stream needs more of them than the cheapest. A fast link always does.
     pub(super) fn get_segment_time(
         &self,
         stream: &Stream,
@@ -107,23 +114,41 @@ impl Scheduler {
     ) -> Option<f64> {
         let fetch = &stream.fetches[fetch_index];
         let segment = self.get_segment(fetch);
-        let block_count = fetch.count_later_pieces(blocks.start) as f64
-            * f64::from(self.chunk_size.block_count());
+        let block_count = (fetch.count_later_pieces(blocks.start) as u64
+            * u64::from(self.chunk_size.block_count()))
+        .min(MAX_WINDOW_BLOCKS);
         let is_late =
-            self.get_deadlines(stream).get_slack_seconds(fetch, segment, blocks.start) == 0.0;
-        (segment.block_seconds > self.get_stream_block_seconds()
-            && (is_late || !self.was_window_full))
-            .then_some(block_count * segment.block_seconds)
+            || self.get_deadlines(stream).get_slack_seconds(fetch, segment, blocks.start) == 0.0;
+        let is_limiting = segment.block_seconds > self.get_stream_block_seconds()
+            && (!self.was_window_full || is_late());
+        (is_limiting || self.window.is_fast()).then_some(block_count as f64 * segment.block_seconds)
+    }
+
+    /// Returns the time until a holder would have sent `blocks`, after its other loads of `blob`.
+    fn estimate_finish_seconds(
+        &self,
+        now: BootTime,
+        blob: &Blob,
+        source_id: SourceId,
+        blocks: &Range<u32>,
+    ) -> f64 {
+        let source = &self.sources[&source_id];
+        self.estimate_backlog_seconds(now, blob, source_id)
+            .max(source.get_disk_delay().as_secs_f64())
+            + self.estimate_transfer_seconds(now, source_id, blocks.len() as u32)
+    }
+
+    /// Returns the time that a holder needs to send the blocks of its loads of `blob`.
+    fn estimate_backlog_seconds(&self, now: BootTime, blob: &Blob, source_id: SourceId) -> f64 {
+        let loads = blob.loads.iter().filter(|load| load.source_id == source_id);
+        let block_count: u32 = loads.map(|load| blob.assigned.count_range(&load.blocks)).sum();
+        f64::from(block_count) * self.sources[&source_id].estimate_send_seconds(now, &self.window)
     }
 
     /// Returns whether a holder has blocks to send for longer than its disk needs for another load.
     fn has_backlog(&self, now: BootTime, blob: &Blob, source_id: SourceId) -> bool {
-        let source = &self.sources[&source_id];
-        let loads = blob.loads.iter().filter(|load| load.source_id == source_id);
-        let block_count: u32 = loads.map(|load| blob.assigned.count_range(&load.blocks)).sum();
-        let block_seconds = source.estimate_send_seconds(now, &self.window);
-        let delay = source.get_disk_delay() + self.window.get_overdue_age();
-        f64::from(block_count) * block_seconds > delay.as_secs_f64()
+        let delay = self.sources[&source_id].get_disk_delay() + self.window.get_overdue_age();
+        self.estimate_backlog_seconds(now, blob, source_id) > delay.as_secs_f64()
     }
 
     /// A holder gets one disk read of a blob at a time. The next is assigned when that has ended,
@@ -146,30 +171,6 @@ impl Scheduler {
     fn is_holder_idle(&self, source_id: SourceId) -> bool {
         self.sources[&source_id].status.is_some_and(|status| {
             status.queue_micros == 0 && status.reserved_count < self.chunk_size.block_count()
-        })
-    }
-
-    /// Returns the blocks of a word that `min_count` responsive readers of this zone have without a load.
-    pub(super) fn get_shared_word(&self, blob: &Blob, word_index: u32, min_count: usize) -> u64 {
-        // The word at index `n` has the blocks of more than `n` readers.
-        let mut words = [0; MIN_SHARING_READERS];
-        for (source_id, link) in blob.iter_reader_links() {
-            let source = &self.sources[&source_id];
-            if !source.has_fixed_bandwidth() && !source.is_late() {
-                let mut carry =
-                    link.available.get_word(word_index) & !link.stored.get_word(word_index);
-                for word in &mut words {
-                    (*word, carry) = (*word | carry, *word & carry);
-                }
-            }
-        }
-        words[min_count - 1]
-    }
-
-    /// Returns whether each of `blocks` is in [`Self::get_shared_word`].
-    fn is_shared(&self, blob: &Blob, blocks: &Range<u32>, min_count: usize) -> bool {
-        (blocks.start / u64::BITS..blocks.end.div_ceil(u64::BITS)).all(|index| {
-            get_range_word(blocks, index) & !self.get_shared_word(blob, index, min_count) == 0
         })
     }
 

@@ -11,7 +11,7 @@ use heronfs_proto::BootTime;
 /// A request that waits at least this long at its source is a sample.
 const MIN_WAIT_MICROS: u32 = 1000;
 /// The averages for one holder, and for all, are over about this many blocks.
-const SOURCE_SAMPLE_COUNT: f64 = 32.0;
+pub(super) const SOURCE_SAMPLE_COUNT: f64 = 32.0;
 const TOTAL_SAMPLE_COUNT: f64 = 128.0;
 /// An average counts from this fraction of its samples on.
 const MIN_SAMPLE_FRACTION: f64 = 0.125;
@@ -124,14 +124,11 @@ impl HolderRate {
     }
 
     /// Returns the time of one source for a block, without the slowdown that all have had recently.
-    pub fn get_source_seconds(&self, now: BootTime, rate: &SendRate) -> f64 {
+    /// It is `None` unless requests have waited there.
+    pub fn get_source_seconds(&self, now: BootTime, rate: &SendRate) -> Option<f64> {
         let own_seconds = rate.block_seconds.get_mean(SOURCE_SAMPLE_COUNT * MIN_SAMPLE_FRACTION);
-        match own_seconds.filter(|_| now - rate.received_at < SOURCE_RATE_TIMEOUT) {
-            None => self.send_seconds,
-            Some(seconds) => {
-                let recent_seconds = self.get_recent_seconds().filter(|&it| it > self.send_seconds);
-                seconds * recent_seconds.map_or(1.0, |it| self.send_seconds / it)
-            }
-        }
+        let seconds = own_seconds.filter(|_| now - rate.received_at < SOURCE_RATE_TIMEOUT)?;
+        let recent_seconds = self.get_recent_seconds().filter(|&it| it > self.send_seconds);
+        Some(seconds * recent_seconds.map_or(1.0, |it| self.send_seconds / it))
     }
 }

@@ -12,8 +12,8 @@ use heronfs_proto::{BlobId, BootTime};
 
 use super::Scheduler;
 use super::blob::{Blob, Load};
-use super::holder_choice::MIN_SHARING_READERS;
 use super::loads::MAX_PIPELINED_BLOCKS;
+use super::shared_blocks::MIN_SHARING_READERS;
 use super::source::SourceId;
 use crate::block::BlockId;
 use crate::block_set::{BlockSet, iter_indexes};

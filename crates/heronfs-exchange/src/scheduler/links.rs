@@ -95,6 +95,7 @@ impl Scheduler {
         if let Some(source) = self.sources.get_mut(&source_id) {
             source.mark_connected(now);
             source.is_local = is_local;
+            source.update_limits(now, &self.window);
             self.schedule_all_loads(now);
         }
     }
@@ -188,8 +189,9 @@ impl Scheduler {
         fetch.is_started = true;
         let block_count = fetch.iter_missing_chunks(self.chunk_size).count() as f64
             * f64::from(self.chunk_size.block_count());
-        let bound_seconds = &mut stream.profiler.segment_seconds;
-        *bound_seconds = bound_seconds.max(block_count * block_seconds);
+        if stream.is_long {
+            stream.profiler.record_segment(fetch.segment_id, block_count, block_seconds);
+        }
         let blob = self.blobs.get_mut(&fetch.blob_id).expect("a fetch keeps its blob");
         let segment = blob.segments.get_mut(&fetch.segment_id.index).expect("a fetch keeps it");
         segment.block_seconds = block_seconds;
@@ -375,6 +377,9 @@ impl Scheduler {
             self.remove_link(blob_id, source_id);
         }
         self.blobs.retain(|_, blob| !blob.segments.is_empty());
+        if self.blobs.is_empty() && !self.is_cache() {
+            self.cache.set_extra_capacity(0);
+        }
 
         let max_unused_count = MAX_UNUSED_SOURCES.min(self.idle_connection_limit / 2);
         let source_timeout = get_timeout(self.sources.len() > linked_ids.len() + max_unused_count);

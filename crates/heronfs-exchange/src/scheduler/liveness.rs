@@ -17,7 +17,7 @@ use crate::block::BlockId;
 
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// After this long without a request, the awaited block precedes all others.
-const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// A load is overdue this long after the time that its source has announced.
 const LOAD_TIMEOUT: Duration = Duration::from_secs(5);
 /// The segment of an awaited block without a source is looked up at least this often, even while its

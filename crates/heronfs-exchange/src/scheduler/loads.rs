@@ -270,6 +270,7 @@ impl Scheduler {
                 self.end_loads(blob_id, |_, load| is_own(load));
             }
         }
+        self.update_claim(now, (source_id, blob_id), &blocks, state);
         self.blobs.get_mut(&blob_id).expect("found above").reconcile_available_blocks(source_id);
     }
 
@@ -291,10 +292,14 @@ impl Scheduler {
     }
 
     /// Records a verified block, and returns whether that ended a load.
-    pub(super) fn record_loaded_block(&mut self, source_id: SourceId, block_id: BlockId) -> bool {
-        let blob = self.blobs.get_mut(&block_id.blob_id).expect("a fetch keeps its blob");
+    pub(super) fn record_loaded_block(
+        &mut self,
+        source_id: Option<SourceId>,
+        block_id: BlockId,
+    ) -> bool {
+        let Some(blob) = self.blobs.get_mut(&block_id.blob_id) else { return false };
         blob.assigned.remove(block_id.index);
-        for load in blob.loads.iter_mut().filter(|load| load.source_id == source_id) {
+        for load in blob.loads.iter_mut().filter(|load| Some(load.source_id) == source_id) {
             let received_count = u32::from(load.blocks.contains(&block_id.index));
             load.unreceived_count = load.unreceived_count.saturating_sub(received_count);
         }

@@ -16,6 +16,7 @@ mod profile;
 mod rate_floor;
 mod read_ahead;
 mod replies;
+mod shared_blocks;
 mod source;
 mod stream;
 mod swarm;
@@ -234,7 +235,9 @@ impl Scheduler {
         if Self::is_long_stream(block_count) {
             self.budget.add_long_stream(block_count);
         }
-        self.idle_streams.insert(stream_id, Stream::new(block_count));
+        let mut stream = Stream::new(block_count);
+        stream.share_position = self.budget.share_position as u64;
+        self.idle_streams.insert(stream_id, stream);
         stream_id
     }
 
@@ -315,6 +318,7 @@ impl Scheduler {
             self.trace_state(now);
         }
         self.ticked_at = now;
+        self.sources.values_mut().for_each(|source| source.update_limits(now, &self.window));
         self.mark_overdue_requests(now);
         self.drop_silent_sources(now);
         for stream_id in self.streams.keys().copied().collect::<Vec<_>>() {
@@ -361,12 +365,24 @@ impl Scheduler {
     }
 
     fn trace_state(&self, now: BootTime) {
+        let describe_fetch = |fetch: &Fetch| {
+            let (blob, index) = (&self.blobs[&fetch.blob_id], fetch.find_first_missing_index()?);
+            let links = blob.iter_links(self.chunk_size, index).map(|(source_id, _)| {
+                let load_count = blob.loads.iter().filter(|it| it.source_id == source_id).count();
+                format!("{}/{load_count}", self.sources[&source_id].describe_state(now))
+            });
+            Some(format!("{index}: {}", Vec::from_iter(links).join(" ")))
+        };
+        let fetches = self.streams.values().flat_map(|stream| &stream.fetches);
         tracing::trace!(
             window = ?self.window,
             requests = self.window_request_count,
-            missing = ?Vec::from_iter(self.streams.values().flat_map(|stream| &stream.fetches).map(Fetch::find_first_missing_index)),
-            sources = Vec::from_iter(self.sources.values().map(|source| source.describe_state(now))).join(" "),
+            fetches = Vec::from_iter(fetches.filter_map(describe_fetch)).join("; "),
         );
+    }
+
+    fn is_cache(&self) -> bool {
+        self.local_reader.as_ref().is_some_and(|reader| reader.is_cache)
     }
 
     fn allocate_id(&mut self) -> u64 {

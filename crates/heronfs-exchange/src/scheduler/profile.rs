@@ -3,12 +3,13 @@
 //! Each tick is divided by what the link carried in it. The rest of the tick, in which the link was idle,
 //! is charged to the stream's [`Bottleneck`] at its start.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use heronfs_proto::{BLOCK_BYTES, BlobId, BootTime};
+use heronfs_proto::{BLOCK_BYTES, BlobId, BootTime, SegmentId};
 
 use super::Scheduler;
+use super::holder_rate::Average;
 use super::source::{Source, SourceId};
 use super::stream::{Stream, StreamId};
 
@@ -85,11 +86,19 @@ pub(super) struct Profiler {
     bottleneck: Bottleneck,
     /// The values at `sampled_at`.
     link_counters: LinkCounters,
-    own_count: u64,
+    /// The time with each bottleneck, and the blocks that crossed the link in it.
+    totals: [(f64, u64); 5],
     holder_ids: BTreeSet<SourceId>,
     reader_ids: BTreeSet<SourceId>,
-    /// The longest time that the responsive holders of one fetch have needed for its missing chunks.
-    pub segment_seconds: f64,
+    segments: BTreeMap<SegmentId, SegmentSupply>,
+}
+
+#[derive(Debug, Default)]
+struct SegmentSupply {
+    /// The blocks that the stream has needed of the segment.
+    block_count: f64,
+    /// The blocks per second of its responsive holders.
+    rate: Average,
 }
 
 impl Profiler {
@@ -121,26 +130,43 @@ impl Profiler {
             .insert(source_id);
     }
 
-    fn add_interval(&mut self, now: BootTime, counters: LinkCounters, block_seconds: f64) {
+    /// Records the time for a block of `segment_id`, which has `block_count` missing ones.
+    pub fn record_segment(&mut self, segment_id: SegmentId, block_count: f64, block_seconds: f64) {
+        if block_seconds > 0.0 {
+            let segment = self.segments.entry(segment_id).or_default();
+            segment.block_count = segment.block_count.max(block_count);
+            segment.rate.add_samples(block_seconds.recip(), 1.0, f64::from(u32::MAX));
+        }
+    }
+
+    fn add_interval(&mut self, now: BootTime, counters: LinkCounters) {
         let seconds = (now - std::mem::replace(&mut self.sampled_at, now)).as_secs_f64();
         let previous = std::mem::replace(&mut self.link_counters, counters);
-        let profile = &mut self.profile;
-        let own_count = profile.holder_block_count + profile.reader_block_count;
-        let link_seconds =
-            (own_count - std::mem::replace(&mut self.own_count, own_count)) as f64 * block_seconds;
-        let busy_seconds = (counters.block_count - previous.block_count) as f64 * block_seconds;
-        // A burst can exceed the link's rate, and then makes up for idle time.
-        profile.link_seconds += link_seconds;
-        profile.shared_seconds += busy_seconds - link_seconds;
-        profile.duplicate_block_count += counters.duplicate_count - previous.duplicate_count;
-        profile.seconds += seconds;
-        *match self.bottleneck {
-            Bottleneck::Start => &mut profile.start_seconds,
-            Bottleneck::Consumer => &mut profile.consumer_seconds,
-            Bottleneck::Head => &mut profile.head_seconds,
-            Bottleneck::Disks => &mut profile.disk_seconds,
-            Bottleneck::Uplinks => &mut profile.uplink_seconds,
-        } += seconds - busy_seconds;
+        self.profile.duplicate_block_count += counters.duplicate_count - previous.duplicate_count;
+        self.profile.seconds += seconds;
+        let total = &mut self.totals[self.bottleneck as usize];
+        *total = (total.0 + seconds, total.1 + counters.block_count - previous.block_count);
+    }
+
+    /// Returns the profile for a link that needs `block_seconds` for a block.
+    fn build_profile(&self, block_seconds: f64) -> ReadProfile {
+        let get_idle_seconds = |(seconds, count)| seconds - count as f64 * block_seconds;
+        let [start_seconds, consumer_seconds, head_seconds, disk_seconds, uplink_seconds] =
+            self.totals.map(get_idle_seconds);
+        let own_count = self.profile.holder_block_count + self.profile.reader_block_count;
+        let link_count: u64 = self.totals.iter().map(|total| total.1).sum();
+        ReadProfile {
+            link_seconds: own_count as f64 * block_seconds,
+            shared_seconds: link_count.saturating_sub(own_count) as f64 * block_seconds,
+            start_seconds,
+            consumer_seconds,
+            head_seconds,
+            disk_seconds,
+            uplink_seconds,
+            holder_count: self.holder_ids.len(),
+            reader_count: self.reader_ids.len(),
+            ..self.profile.clone()
+        }
     }
 }
 
@@ -170,12 +196,11 @@ impl Scheduler {
     pub(super) fn sample_profile(&mut self, now: BootTime, stream_id: StreamId) {
         let Some(stream) = self.streams.get(&stream_id).filter(|it| it.is_long) else { return };
         let bottleneck = self.find_bottleneck(now, stream);
-        let (counters, block_seconds) = (self.link_counters, self.window.get_block_seconds());
         let stream = self.streams.get_mut(&stream_id).expect("the stream was found above");
         let block_count = stream.count_undelivered_blocks();
         let profiler = &mut stream.profiler;
         if profiler.profile.blob_id.is_some() {
-            profiler.add_interval(now, counters, block_seconds);
+            profiler.add_interval(now, self.link_counters);
             profiler.bottleneck = bottleneck;
             profiler.profile.peak_block_count = profiler.profile.peak_block_count.max(block_count);
         }
@@ -188,15 +213,15 @@ impl Scheduler {
         let stream = &self.streams[&stream_id];
         Some(ReadProfile {
             bound_seconds: self.estimate_bound_seconds(stream),
-            holder_count: stream.profiler.holder_ids.len(),
-            reader_count: stream.profiler.reader_ids.len(),
-            ..stream.profiler.profile.clone()
+            ..stream.profiler.build_profile(self.window.get_block_seconds())
         })
     }
 
     /// Returns the time that the holders of `stream` need for its blocks: together, or in one segment.
     pub(super) fn estimate_bound_seconds(&self, stream: &Stream) -> f64 {
-        let Profiler { holder_ids, segment_seconds, .. } = &stream.profiler;
+        let Profiler { holder_ids, segments, .. } = &stream.profiler;
+        let get_seconds = |it: &SegmentSupply| Some(it.block_count / it.rate.get_mean(0.0)?);
+        let segment_seconds = segments.values().filter_map(get_seconds).fold(0.0, f64::max);
         let seconds = stream.received_count as f64 * self.window.holders.get_block_seconds();
         segment_seconds.max(seconds / holder_ids.len().max(1) as f64)
     }

@@ -33,8 +33,8 @@ const PEAK_DECAY_SECONDS: f64 = 2.0;
 const PAYLOAD_SHARE: f64 = 0.87;
 const MIN_FLOOR_BLOCKS: f64 = 4.0;
 /// The highest floor is this many blocks, or this much of the link's time if that is more.
-const MAX_FLOOR_BLOCKS: f64 = 96.0;
-const FAST_FLOOR_SECONDS: f64 = 0.02;
+pub(super) const MAX_FLOOR_BLOCKS: f64 = 96.0;
+pub(super) const FAST_FLOOR_SECONDS: f64 = 0.02;
 /// Bounds the queue of a slow link with a large buffer, which lease renewals must pass too.
 const MAX_FLOOR_SECONDS: f64 = 0.5;
 

@@ -226,6 +226,29 @@ impl Scheduler {
         (source.verified_at, self.verified_at) = (now, now);
         let create_origin = if source.is_holder() { Origin::Holder } else { Origin::Reader };
         let delivered = DeliveredBlock { block, origin: create_origin(source.target.address) };
+        let is_needed = self.distribute_block(now, block_id, delivered, Some(source_id));
+        self.link_counters.duplicate_count += u64::from(!is_needed);
+    }
+
+    /// Adds a verified block that this host had.
+    pub fn insert_block(&mut self, now: BootTime, block_id: BlockId, block: Block) {
+        if self.blobs.get(&block_id.blob_id).is_some_and(|it| it.requested.contains(block_id.index))
+        {
+            self.supersede_requests(block_id);
+            let blob = self.blobs.get_mut(&block_id.blob_id).expect("the blob was found above");
+            blob.requested.remove(block_id.index);
+        }
+        self.distribute_block(now, block_id, DeliveredBlock { block, origin: Origin::Cache }, None);
+    }
+
+    /// Gives a block to the streams and to the cache. Returns whether a stream has needed it.
+    fn distribute_block(
+        &mut self,
+        now: BootTime,
+        block_id: BlockId,
+        delivered: DeliveredBlock,
+        source_id: Option<SourceId>,
+    ) -> bool {
         let (mut is_deep, mut is_needed) = (false, false);
         for (&stream_id, stream) in &mut self.streams {
             let Some(is_beyond_window) = stream.accept_block(now, block_id, &delivered) else {
@@ -233,15 +256,14 @@ impl Scheduler {
             };
             is_deep |= is_beyond_window;
             is_needed = true;
-            if stream.is_long {
-                stream.profiler.record_block(now, source_id, source);
+            if let Some(source_id) = source_id.filter(|_| stream.is_long) {
+                stream.profiler.record_block(now, source_id, &self.sources[&source_id]);
             }
             let length = self.budget.get_batch_length();
             while let Some(batch) = stream.poll_batch(now, length, &mut self.cache) {
                 self.outputs.push_back(Output::Deliver(stream_id, batch));
             }
         }
-        self.link_counters.duplicate_count += u64::from(!is_needed);
         // A deep block enters the cache on its delivery, so that it evicts none that is read sooner.
         if !is_deep {
             self.cache.insert_block(block_id, delivered.block);
@@ -249,6 +271,7 @@ impl Scheduler {
         if self.record_loaded_block(source_id, block_id) {
             self.schedule_blob_loads(now, block_id.blob_id);
         }
+        is_needed
     }
 
     fn reject_block(&mut self, source_id: SourceId, block_id: BlockId) {

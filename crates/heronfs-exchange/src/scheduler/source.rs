@@ -7,12 +7,16 @@ use heronfs_proto::BootTime;
 use heronfs_proto::control::Target;
 use heronfs_proto::read::{HolderStatus, MAX_QUEUED_BLOCKS};
 
-use super::holder_rate::SendRate;
+use super::holder_rate::{Average, SOURCE_SAMPLE_COUNT, SendRate};
+use super::shared_blocks::MIN_SHARING_READERS;
 use super::window::Window;
 use crate::block::{BlockId, to_wrapping_micros};
 
 /// A source may have this many requests, and one more for each block that it has delivered.
 const INITIAL_REQUEST_LIMIT: usize = 3;
+/// The bounds of the limit that follows its rate.
+const MIN_REQUEST_LIMIT: usize = 8;
+const MAX_REQUEST_LIMIT: usize = MAX_QUEUED_BLOCKS / 2;
 const LATENCY_WEIGHT: f64 = 0.3;
 const BLOCK_TIME_WEIGHT: f64 = 0.15;
 /// The cost of an unused source halves in this time, so that a past delay is eventually retested.
@@ -73,7 +77,13 @@ pub(super) struct Source {
     /// The time that the source needs for the requests of other readers.
     backlog_seconds: f64,
     delivered_count: usize,
+    /// A longer average of `block_seconds`.
+    busy_seconds: Average,
+    /// Further requests would only wait there, and keep the window from other sources.
+    request_limit: usize,
     pub send_rate: SendRate,
+    /// It has the rate of [`MIN_SHARING_READERS`] holders, and this reader's link needs that.
+    pub is_fast_reader: bool,
     /// The smallest difference between the two clocks at a block's departure and arrival.
     min_one_way_micros: Option<u32>,
 }
@@ -98,7 +108,10 @@ impl Source {
             block_seconds: 0.0,
             backlog_seconds: 0.0,
             delivered_count: 0,
+            busy_seconds: Average::default(),
+            request_limit: MAX_REQUEST_LIMIT,
             send_rate: SendRate::default(),
+            is_fast_reader: false,
             min_one_way_micros: None,
         }
     }
@@ -142,8 +155,21 @@ impl Source {
         let typical_seconds = window.get_late_age().as_secs_f64();
         let own_fraction = (1.0 - typical_seconds / self.latency_seconds).max(0.0);
         let decay = (-(now - self.active_at).as_secs_f64() / SLOWNESS_HALF_LIFE_SECONDS).exp2();
+        let measured_seconds = window.holders.get_source_seconds(now, &self.send_rate);
         (self.block_seconds * own_fraction * decay)
-            .max(window.holders.get_source_seconds(now, &self.send_rate))
+            .max(measured_seconds.unwrap_or(window.holders.get_send_seconds()))
+    }
+
+    /// Updates `request_limit` and `is_fast_reader`.
+    pub fn update_limits(&mut self, now: BootTime, window: &Window) {
+        let block_seconds = self.busy_seconds.get_mean(MIN_REQUEST_LIMIT as f64).unwrap_or(0.0);
+        self.request_limit = ((window.get_max_queue_seconds() / block_seconds) as usize)
+            .clamp(MIN_REQUEST_LIMIT, MAX_REQUEST_LIMIT);
+        // A reader counts as having this one's link until its requests wait there.
+        let send_seconds = window.holders.get_source_seconds(now, &self.send_rate).unwrap_or(0.0);
+        self.is_fast_reader = !self.is_holder()
+            && window.is_fast()
+            && send_seconds * MIN_SHARING_READERS as f64 <= window.holders.get_block_seconds();
     }
 
     /// Returns the time that it needs for its requests and `extra_count` more, at its recent rate.
@@ -157,10 +183,12 @@ impl Source {
         if self.requests.is_empty() { (-half_lives).exp2() } else { 1.0 }
     }
 
-    /// Returns `<kind><delivered blocks>/<pending requests>/<latency ms>/<silence ms>`.
+    /// Returns `<kind><delivered blocks>/<pending requests>/<latency ms>/<silence ms>/<disk queue ms>+<chunk ms>`.
     pub fn describe_state(&self, now: BootTime) -> String {
         let kind = if !self.is_connected {
             '?'
+        } else if self.is_local {
+            'L'
         } else if self.is_holder() {
             'H'
         } else {
@@ -168,8 +196,10 @@ impl Source {
         };
         let (latency_ms, silence_ms) =
             (self.latency_seconds * 1e3, self.get_silence(now).as_millis());
+        let status = self.status.unwrap_or_default();
+        let (queue_ms, chunk_ms) = (status.queue_micros / 1000, status.chunk_micros / 1000);
         format!(
-            "{kind}{}/{}/{latency_ms:.0}/{silence_ms}",
+            "{kind}{}/{}/{latency_ms:.0}/{silence_ms}/{queue_ms}+{chunk_ms}",
             self.delivered_count,
             self.requests.len()
         )
@@ -193,8 +223,13 @@ impl Source {
         if !self.is_connected || self.is_late() || now < self.busy_until {
             return 0;
         }
-        let limit = (INITIAL_REQUEST_LIMIT + self.delivered_count).min(MAX_QUEUED_BLOCKS / 2);
+        let limit = (INITIAL_REQUEST_LIMIT + self.delivered_count).min(self.request_limit);
         limit.saturating_sub(self.requests.len())
+    }
+
+    /// Returns whether it has about as many requests as its rate permits.
+    pub fn is_saturated(&self) -> bool {
+        self.requests.len() * 4 >= self.request_limit * 3
     }
 
     /// Returns the cost of one more request: latency times queue length. A busy uplink raises it
@@ -234,6 +269,7 @@ impl Source {
         self.latency_seconds += (latency.as_secs_f64() - self.latency_seconds) * LATENCY_WEIGHT;
         self.delivered_count += 1;
         let busy_seconds = latency.min(now - self.active_at).as_secs_f64();
+        self.busy_seconds.add_samples(busy_seconds, 1.0, SOURCE_SAMPLE_COUNT);
         let weight = BLOCK_TIME_WEIGHT.max(1.0 / self.delivered_count as f64);
         self.block_seconds += (busy_seconds - self.block_seconds) * weight;
         let drift_micros = ((now - self.active_at).as_micros() / MICROS_PER_DRIFT_MICRO) as u32;

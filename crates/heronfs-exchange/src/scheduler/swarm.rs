@@ -10,7 +10,7 @@ use heronfs_proto::{BlobId, BootTime};
 use super::Scheduler;
 use super::blob::Link;
 use super::source::SourceId;
-use crate::subscription::list_subscribed_words;
+use crate::subscription::{ADVERTISE_INTERVAL, list_subscribed_words};
 
 /// A reader dials this many referred readers, and links incoming ones up to [`MAX_LINKED_READERS`].
 const MAX_REFERRED_READERS: usize = 8;
@@ -20,10 +20,21 @@ const MAX_LINKED_READERS: usize = 18;
 const MAX_LINKED_ZONE_READERS: usize = 36;
 /// At each limit, a reader that has delivered nothing for this long is replaced.
 const UNUSED_READER_TIMEOUT: Duration = Duration::from_secs(3);
-/// A subscription is renewed unless it has the next word of each fetch, and then gets this many.
+/// A subscription is renewed unless it has the next words of each fetch, and then gets this many times those.
 const SUBSCRIBED_WORDS_AHEAD: u32 = 4;
 
+/// A fast link advertises its new blocks about each time that it can have carried this many.
+const ADVERTISED_BLOCK_COUNT: f64 = 128.0;
+
 impl Scheduler {
+    /// Returns the interval at which other readers should learn of this one's new blocks. It divides
+    /// [`ADVERTISE_INTERVAL`] by up to 16, so that all connections still share one grid of times.
+    pub(crate) fn estimate_advertise_interval(&self) -> Duration {
+        let seconds = self.window.get_block_seconds() * ADVERTISED_BLOCK_COUNT;
+        let exponent = (ADVERTISE_INTERVAL.as_secs_f64() / seconds).log2().round().clamp(0.0, 4.0);
+        ADVERTISE_INTERVAL / if self.streams.is_empty() { 1 } else { 1 << exponent as u32 }
+    }
+
     /// Adds the readers that a holder referred, or one that dialed this reader if `is_inbound`.
     pub fn handle_readers(
         &mut self,
@@ -83,12 +94,15 @@ impl Scheduler {
 
     /// Moves the words that sharing readers advertise, once the streams have moved enough.
     pub(super) fn update_subscription(&mut self, blob_id: BlobId) {
-        let required = self.list_missing_words(blob_id, 1);
+        let fetch_count = self.iter_blob_fetches(blob_id).filter(|it| it.is_started).count();
+        // The stream advances by a word for each of its holders while one of them sends a word.
+        let word_count = ((self.count_stream_holders() / fetch_count.max(1) as f64) as u32).max(1);
+        let required = self.list_missing_words(blob_id, word_count);
         if required.iter().all(|it| self.blobs[&blob_id].subscribed_words.binary_search(it).is_ok())
         {
             return;
         }
-        let mut words = self.list_missing_words(blob_id, SUBSCRIBED_WORDS_AHEAD);
+        let mut words = self.list_missing_words(blob_id, word_count * SUBSCRIBED_WORDS_AHEAD);
         if !words.is_superset(&required) {
             words = required;
         }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use heronfs_proto::BootTime;
 
 use super::holder_rate::HolderRate;
-use super::rate_floor::RateFloor;
+use super::rate_floor::{FAST_FLOOR_SECONDS, MAX_FLOOR_BLOCKS, RateFloor};
 
 const MIN_BLOCKS: f64 = 8.0;
 const MAX_BLOCKS: f64 = 2048.0;
@@ -36,9 +36,6 @@ const MIN_RUNS_PER_HOLDER: f64 = 3.0;
 const MAX_RUN_BLOCKS: usize = 16;
 /// A *fast* link needs this many holders.
 const FAST_LINK_HOLDERS: f64 = 6.0;
-/// Fast readers of one blob divide this many requests at a holder, and each gets at least the second.
-const MAX_SHARED_HOLDER_BLOCKS: usize = 18;
-const MIN_SHARED_HOLDER_BLOCKS: usize = 3;
 /// The number of requests in transit is an average over this time.
 const TRANSIT_AVERAGE_SECONDS: f64 = 0.15;
 /// The lowest transit time rises towards each higher sample by this fraction.
@@ -59,21 +56,11 @@ const INITIAL_LATENCY: Duration = Duration::from_millis(10);
 #[derive(Clone, Copy, Debug)]
 pub(super) struct RequestLimits {
     pub window_count: usize,
-    is_fast: bool,
     /// The length of one request: a power of two, so that runs stay aligned.
     pub run_length: usize,
 }
 
 impl RequestLimits {
-    /// Returns the most requests at a holder of a blob that `reader_count` others read. Fast readers
-    /// divide the queue, or they would all request the same few blocks of its loaded chunks.
-    pub fn get_holder_limit(self, reader_count: usize) -> usize {
-        match self.is_fast && reader_count > 0 {
-            true => (MAX_SHARED_HOLDER_BLOCKS / (1 + reader_count)).max(MIN_SHARED_HOLDER_BLOCKS),
-            false => usize::MAX,
-        }
-    }
-
     /// Returns whether one more request fits beside `request_count` pending blocks.
     pub fn has_capacity(self, request_count: usize) -> bool {
         request_count + self.run_length <= self.window_count
@@ -147,11 +134,7 @@ impl Window {
         let run_count = MIN_RUNS_PER_WINDOW.max((holder_count * MIN_RUNS_PER_HOLDER) as usize);
         let run_length =
             (window_count / run_count).min((self.blocks_per_second * MAX_RUN_SECONDS) as usize);
-        RequestLimits {
-            window_count,
-            is_fast: self.is_fast(),
-            run_length: 1 << run_length.clamp(1, MAX_RUN_BLOCKS).ilog2(),
-        }
+        RequestLimits { window_count, run_length: 1 << run_length.clamp(1, MAX_RUN_BLOCKS).ilog2() }
     }
 
     /// Returns the usual time from a request to its block.
@@ -202,6 +185,12 @@ impl Window {
     /// Returns whether the link needs about all the holders of a segment, or more.
     pub fn is_fast(&self) -> bool {
         self.floor.get_peak_rate() * self.holders.get_block_seconds() >= FAST_LINK_HOLDERS
+    }
+
+    /// Returns the longest time for which one source may have requests: that of the highest floor.
+    pub fn get_max_queue_seconds(&self) -> f64 {
+        self.min_transit_seconds.unwrap_or(0.0)
+            + FAST_FLOOR_SECONDS.max(MAX_FLOOR_BLOCKS * self.get_block_seconds())
     }
 
     /// Returns the usual interval between two blocks.

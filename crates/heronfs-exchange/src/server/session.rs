@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::Poll;
+use std::time::Duration;
 
 use bytes::Bytes;
 use heronfs_proto::read::{
@@ -19,6 +20,9 @@ use crate::tracker::Admission;
 
 /// One write carries the blocks of one request, up to this many. The others can still be cancelled.
 const MAX_BLOCKS_PER_WRITE: usize = 4;
+
+/// The bitmap is checked with each write, but at most this often.
+const MIN_ADVERTISE_INTERVAL: Duration = Duration::from_micros(500);
 
 /// The number of blocks that are queued on all connections of one server.
 #[derive(Clone, Debug, Default)]
@@ -61,6 +65,11 @@ pub trait BlockProvider {
     /// Adds the blocks to advertise to `words`, which are empty and sorted.
     fn read_bitmap(&mut self, _now: BootTime, _: BlobId, _words: &mut [BitmapWord]) {}
 
+    /// Returns the time between two checks of the bitmap, while no block is sent.
+    fn get_advertise_interval(&self) -> Duration {
+        ADVERTISE_INTERVAL
+    }
+
     /// Returns the next message that the provider itself has for the reader.
     fn poll_message(&mut self) -> Option<SourceMessage> {
         None
@@ -88,6 +97,7 @@ pub struct Session {
     reported_backlog: usize,
     subscriptions: BTreeMap<BlobId, Subscription>,
     advertise_at: BootTime,
+    advertised_at: BootTime,
     /// The requested blocks, with the time at which each request was read.
     queue: VecDeque<(BlockId, BootTime)>,
     /// The provider returned `Pending` for the first block of `queue`.
@@ -105,6 +115,7 @@ impl Session {
             reported_backlog: 0,
             subscriptions: BTreeMap::new(),
             advertise_at: BootTime::ZERO,
+            advertised_at: BootTime::ZERO,
             queue: VecDeque::new(),
             is_waiting: false,
             request_length: 1,
@@ -193,8 +204,9 @@ impl Session {
     pub fn take_replies(&mut self, now: BootTime, provider: &mut dyn BlockProvider) -> Vec<Reply> {
         // The state of a buffer precedes the replies that depend on it.
         self.replies.extend(std::iter::from_fn(|| provider.poll_message()).map(Reply::Message));
-        let has_output = !self.queue.is_empty() || !self.replies.is_empty();
-        if self.poll_timeout().is_some_and(|time| time <= now || has_output) {
+        let is_free = !self.replies.is_empty()
+            || (!self.queue.is_empty() && now - self.advertised_at >= MIN_ADVERTISE_INTERVAL);
+        if self.poll_timeout().is_some_and(|time| time <= now || is_free) {
             self.advertise_blocks(now, provider);
         }
         for _ in 0..self.request_length.min(MAX_BLOCKS_PER_WRITE) {
@@ -235,8 +247,10 @@ impl Session {
 
     fn advertise_blocks(&mut self, now: BootTime, provider: &mut dyn BlockProvider) {
         // All connections share one grid of times, so that one wake-up serves them all.
-        let interval_count = (now - BootTime::ZERO).div_duration_f64(ADVERTISE_INTERVAL) + 0.25;
-        self.advertise_at = BootTime::ZERO + ADVERTISE_INTERVAL.mul_f64(interval_count.ceil());
+        let interval = provider.get_advertise_interval();
+        let interval_count = (now - BootTime::ZERO).div_duration_f64(interval) + 0.25;
+        self.advertise_at = BootTime::ZERO + interval.mul_f64(interval_count.ceil());
+        self.advertised_at = now;
         for (&blob_id, subscription) in &mut self.subscriptions {
             let read_bitmap = |words: &mut _| provider.read_bitmap(now, blob_id, words);
             let messages = subscription.take_messages(blob_id, self.queue.is_empty(), read_bitmap);

@@ -93,7 +93,7 @@ impl DataPlane {
         self.schedule(self.now + delay, move |plane| {
             let ReadRequest { host, uses_peer, .. } = request;
             let peer_reader = plane.hosts[host].peer_reader.filter(|_| uses_peer);
-            let id = peer_reader.unwrap_or_else(|| plane.start_reader(host));
+            let id = peer_reader.unwrap_or_else(|| plane.start_reader(host, uses_peer));
             if uses_peer {
                 plane.hosts[host].peer_reader = Some(id);
             }
@@ -111,6 +111,7 @@ impl DataPlane {
             };
             reader.jobs.insert(stream_id, job);
             plane.update_reader(id, |scheduler, now| {
+                scheduler.request_batch(now, stream_id);
                 for blocks in extents {
                     scheduler.push_extent(
                         now,
@@ -118,8 +119,8 @@ impl DataPlane {
                         build_extent(blob_id, block_count, blocks),
                     );
                 }
+                scheduler.advance_stream(now, stream_id, 0, MAX_READ_AHEAD_BLOCKS);
             });
-            plane.request_batch(id, stream_id);
         });
     }
 

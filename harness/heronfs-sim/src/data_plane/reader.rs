@@ -35,11 +35,15 @@ fn get_address(index: usize, is_holder: bool) -> SocketAddr {
 
 impl DataPlane {
     /// Starts a process with a scheduler on `host`, and returns its index.
-    pub(super) fn start_reader(&mut self, host: usize) -> usize {
+    pub(super) fn start_reader(&mut self, host: usize, is_peer: bool) -> usize {
         let (id, zone) = (self.readers.len(), self.hosts[host].zone.to_string());
         let mut scheduler = Scheduler::new(ChunkSize::DEFAULT, zone, self.rng.random());
-        scheduler.reduce_cache();
-        scheduler.set_share_address(get_address(id, false));
+        if is_peer {
+            scheduler.set_cache_address(get_address(id, false));
+        } else {
+            scheduler.reduce_cache();
+            scheduler.set_share_address(get_address(id, false));
+        }
         if self.profile.has_local_peers {
             let rate = self.profile.get_link_rate() * f64::from(self.hosts[host].link_factor);
             scheduler.set_link_capacity((rate * CAPACITY_FACTOR) as u64);

@@ -4,8 +4,10 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
+use heronfs_exchange::ReadProfile;
 use heronfs_sim::data_plane::{DataPlane, Profile, ReadRequest};
 use rand::RngExt;
+use rand::distr::weighted::WeightedIndex;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rayon::prelude::*;
 
@@ -23,6 +25,8 @@ const DISK_FACTOR: f64 = 0.76;
 struct FastReaders {
     profile: Profile,
     holder_count: usize,
+    /// The readers' hosts are holders too.
+    has_local_holders: bool,
     zone_count: usize,
     fast_host_count: usize,
     link_factor: u32,
@@ -32,6 +36,9 @@ struct FastReaders {
     slow_host_count: usize,
     /// With `None`, each read has a file of its own.
     file_count: Option<usize>,
+    /// The jobs choose files with Zipf popularity, instead of in turn.
+    is_zipf: bool,
+    seed_count: u64,
     file_blocks: Range<u32>,
     stripe_width: u32,
     /// The consumer stops after this many blocks.
@@ -58,6 +65,8 @@ struct Figures {
     /// Each slowdown, divided by the least that the file's live holders allow.
     excess_slowdowns: Vec<f64>,
     slow_host_slowdowns: Vec<f64>,
+    /// The slowdown, the file and the profile of each fast read.
+    profiles: Vec<(f64, usize, ReadProfile)>,
     peak_mib: u64,
     disk_ratio: f64,
     /// The blocks that crossed the readers' links, for each one that was consumed.
@@ -69,6 +78,7 @@ impl FastReaders {
         Self {
             profile: Profile::GIGABIT.with_disks(DISK_FACTOR),
             holder_count: 400,
+            has_local_holders: false,
             zone_count: 1,
             fast_host_count: 3,
             link_factor: 10,
@@ -76,6 +86,8 @@ impl FastReaders {
             reads_per_job: 4,
             slow_host_count: 0,
             file_count: None,
+            is_zipf: false,
+            seed_count: 6,
             file_blocks: GIB_BLOCKS..GIB_BLOCKS * 3 / 2,
             stripe_width: 1,
             max_block_count: u64::MAX,
@@ -110,13 +122,15 @@ impl FastReaders {
 
     fn run_reads(&self, seed: u64) -> Figures {
         let reader_count = self.fast_host_count + self.slow_host_count;
-        let holders = reader_count..reader_count + self.holder_count;
+        let first_holder = if self.has_local_holders { 0 } else { reader_count };
+        let holders = first_holder..reader_count + self.holder_count;
         let mut plane = create_plane(self.profile, holders.end, self.zone_count, seed);
         (0..self.fast_host_count).for_each(|host| plane.set_link_factor(host, self.link_factor));
         let block_time = self.profile.block_time / self.link_factor;
         let read_time = block_time * self.file_blocks.start * self.jobs_per_host as u32;
         let count_holders = |fraction| (self.holder_count as f64 * fraction) as usize;
-        let off_hosts = holders.clone().sample(&mut plane.rng, count_holders(self.off_fraction));
+        let off_hosts =
+            (reader_count..holders.end).sample(&mut plane.rng, count_holders(self.off_fraction));
         let fault_period = read_time * self.fault_period_factor;
         // What each host can send in the end, as a fraction of its link.
         let mut rates = vec![0.0; holders.end];
@@ -158,14 +172,20 @@ impl FastReaders {
         }
 
         let mut file_indexes = (0..file_count).cycle();
+        let popularity =
+            WeightedIndex::new((1..=file_count).map(|rank| 1.0 / rank as f64)).unwrap();
         let mut start_job = |plane: &mut DataPlane, host, max_delay: Duration| {
             let request = if host < self.fast_host_count {
+                let file_index = match self.is_zipf {
+                    true => plane.rng.sample(&popularity),
+                    false => file_indexes.next().expect("the cycle is endless"),
+                };
                 ReadRequest {
                     stripe_width: self.stripe_width,
                     max_block_count: self.max_block_count,
                     consume_time: block_time.div_f64(self.consumer_factor),
                     uses_peer: self.uses_peer,
-                    ..ReadRequest::new(host, file_indexes.next().expect("the cycle is endless"))
+                    ..ReadRequest::new(host, file_index)
                 }
             } else {
                 let start = plane.rng.random_range(0..4) * SEGMENT_BLOCKS;
@@ -190,6 +210,7 @@ impl FastReaders {
                 figures.slowdowns.push(slowdown);
                 figures.excess_slowdowns.push(slowdown / bounds[read.file_index]);
                 figures.peak_mib = figures.peak_mib.max(read.peak_block_count / BLOCKS_PER_MIB);
+                figures.profiles.push((slowdown, read.file_index, read.profile));
             } else {
                 figures.slow_host_slowdowns.push(read.slowdown);
             }
@@ -215,7 +236,55 @@ fn list_scenarios() -> Vec<(&'static str, FastReaders)> {
         scenario
     };
     let large_files = 2 * GIB_BLOCKS..4 * GIB_BLOCKS;
+    // The target: 300 jobs on 75 hosts, while 43% of 4,000 peers leave in 60 s.
+    let campus = FastReaders {
+        profile: Profile { zone_link_count: Some(40), has_local_peers: true, ..night.profile },
+        holder_count: 4000,
+        zone_count: 40,
+        fast_host_count: 75,
+        jobs_per_host: 4,
+        reads_per_job: 3,
+        file_count: Some(1000),
+        is_zipf: true,
+        seed_count: 1,
+        file_blocks: GIB_BLOCKS..4 * GIB_BLOCKS,
+        uses_peer: true,
+        off_fraction: 0.43,
+        fault_period_factor: 17,
+        min_live_count: 4,
+        disk_slowdowns: &[0.7, 1.0, 1.4],
+        ..night.clone()
+    };
+    // As many readers of its most popular file for each holder, in a tenth of the events.
+    let faculty = FastReaders {
+        holder_count: 1000,
+        zone_count: 6,
+        fast_host_count: 12,
+        reads_per_job: 2,
+        file_count: Some(20),
+        seed_count: 3,
+        file_blocks: GIB_BLOCKS..2 * GIB_BLOCKS,
+        ..campus.clone()
+    };
+    let lone_jobs =
+        FastReaders { jobs_per_host: 1, reads_per_job: 4, seed_count: 3, ..faculty.clone() };
+    // The testbed's `fast_weekend`, with the holders that its tiers select.
+    let rereads = FastReaders {
+        holder_count: 80,
+        has_local_holders: true,
+        zone_count: 1,
+        fast_host_count: 3,
+        reads_per_job: 8,
+        file_count: Some(6),
+        seed_count: 6,
+        off_fraction: 0.3,
+        ..lone_jobs.clone()
+    };
     vec![
+        ("rereads", rereads),
+        ("campus", campus),
+        ("faculty", faculty),
+        ("lone-jobs", lone_jobs),
         ("calm", from_night(&|it| it.off_fraction = 0.0)),
         ("night", night.clone()),
         ("sudden", from_night(&|it| it.fault_period_factor = 3)),
@@ -316,11 +385,39 @@ fn describe_percentiles(mut slowdowns: Vec<f64>) -> String {
     format!("p50 {p50:.3}, p90 {p90:.3}, p99 {p99:.3}")
 }
 
+/// Prints where the time of the median read and of the slowest ones went.
+fn print_profiles(mut profiles: Vec<(f64, usize, ReadProfile)>) {
+    profiles.sort_by(|left, right| right.0.total_cmp(&left.0));
+    for (slowdown, file_index, it) in profiles.iter().take(8).chain([&profiles[profiles.len() / 2]])
+    {
+        println!(
+            "  {slowdown:.2}, file {file_index}, {:.2} s: start {:.2}, link {:.2}, shared {:.2}, \
+             consumer {:.2}, head {:.2}, disks {:.2}, uplinks {:.2}; bound {:.2}; {} blocks from {} holders, \
+             {} from {} readers, {} duplicates, {} in memory",
+            it.seconds,
+            it.start_seconds,
+            it.link_seconds,
+            it.shared_seconds,
+            it.consumer_seconds,
+            it.head_seconds,
+            it.disk_seconds,
+            it.uplink_seconds,
+            it.bound_seconds,
+            it.holder_block_count,
+            it.holder_count,
+            it.reader_block_count,
+            it.reader_count,
+            it.duplicate_block_count,
+            it.peak_block_count,
+        );
+    }
+}
+
 /// Prints a row for each scenario whose name matches one of the words in `$SCENARIOS`, or for all.
+/// With `$PROFILES`, it adds the slowest reads.
 #[test]
 #[ignore = "a benchmark: cargo test --release -p heronfs-sim report_fast_reads -- --ignored --nocapture"]
 fn report_fast_reads() {
-    const SEED_COUNT: u64 = 6;
     for (layout, stripe_width) in [("deep", 1), ("striped", 16)] {
         for (name, scenario) in list_scenarios() {
             let (name, scenario) =
@@ -328,10 +425,12 @@ fn report_fast_reads() {
             if !is_selected(&name) {
                 continue;
             }
-            let runs: Vec<_> =
-                (0..SEED_COUNT).into_par_iter().map(|seed| scenario.run_reads(seed)).collect();
+            let runs: Vec<_> = (0..scenario.seed_count)
+                .into_par_iter()
+                .map(|seed| scenario.run_reads(seed))
+                .collect();
             let get_mean =
-                |get: fn(&Figures) -> f64| runs.iter().map(get).sum::<f64>() / SEED_COUNT as f64;
+                |get: fn(&Figures) -> f64| runs.iter().map(get).sum::<f64>() / runs.len() as f64;
             print!(
                 "{name}: {}; {:.3} times the bound at most, {} MiB, {:.2} disk and {:.3} link bytes per byte",
                 describe_percentiles(runs.iter().flat_map(|run| run.slowdowns.clone()).collect()),
@@ -340,10 +439,13 @@ fn report_fast_reads() {
                 get_mean(|run| run.disk_ratio),
                 get_mean(|run| run.link_ratio),
             );
-            let others = Vec::from_iter(runs.into_iter().flat_map(|run| run.slow_host_slowdowns));
+            let others = Vec::from_iter(runs.iter().flat_map(|it| it.slow_host_slowdowns.clone()));
             match others.is_empty() {
                 true => println!(),
                 false => println!("; slow hosts {}", describe_percentiles(others)),
+            }
+            if std::env::var_os("PROFILES").is_some() {
+                print_profiles(runs.into_iter().flat_map(|run| run.profiles).collect());
             }
         }
     }
