@@ -5,9 +5,10 @@ use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
 use heronfs_exchange::{Block, Extent};
-use heronfs_proto::{BLOCK_BYTES, Hash};
+use heronfs_proto::hash_tree::{evaluate_proof, hash_block};
+use heronfs_proto::{BLOCK_BYTES, ChunkSize, Hash};
 
-use crate::extent::count_data_bytes;
+use crate::extent::{count_data_bytes, get_hash_index};
 
 /// Three counts and up to 8 hashes, padded so that the data starts at a cache line.
 pub(crate) const HEADER_BYTES: usize = 320;
@@ -41,6 +42,20 @@ pub(crate) fn decode_block(header: &Header, data: Bytes) -> Option<Block> {
 /// Returns the block of the first record of `input`, or `None` if it is malformed.
 pub(crate) fn decode_record(input: &Bytes) -> Option<Block> {
     decode_block(input.first_chunk()?, input.slice(HEADER_BYTES..))
+}
+
+/// Returns whether `block` has the length and the hash of the one at `index` of `extent`.
+pub(crate) fn verify_block(
+    block: &Block,
+    extent: &Extent,
+    index: u32,
+    chunk_size: ChunkSize,
+) -> bool {
+    let (block_hash, leaf_index) =
+        (hash_block(index.into(), &block.data), index % chunk_size.block_count());
+    block.data.len() == count_data_bytes(extent, &(index..index + 1))
+        && evaluate_proof(block_hash, leaf_index, block.leaf_count, &block.proof)
+            == Some(extent.chunk_hashes[get_hash_index(extent, index, chunk_size)])
 }
 
 /// Returns the total length of the records of `blocks` of the blob of `extent`.

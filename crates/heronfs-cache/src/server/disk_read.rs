@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use heronfs_exchange::MIN_DISK_SPEEDUP;
 use heronfs_memory::{MappedPages, is_resident, load_pages};
 use heronfs_proto::{BootTime, ChunkId};
 
@@ -66,8 +67,15 @@ impl HostCache {
         *estimate = Some(average.clamp(read_time * 3 / 4, read_time * 2));
     }
 
+    /// Returns whether the disk has recently had [`MIN_DISK_SPEEDUP`] times the link's rate.
+    pub(super) fn is_disk_fast(&self) -> bool {
+        let link_seconds = self.get_chunk_size().bytes() as f64 / self.estimate_link_rate();
+        self.get_chunk_read_time()
+            .is_some_and(|time| time.as_secs_f64() * MIN_DISK_SPEEDUP <= link_seconds)
+    }
+
     /// Returns the bytes per second that the network can deliver.
-    pub(super) fn estimate_link_rate(&self) -> f64 {
+    fn estimate_link_rate(&self) -> f64 {
         // Only a peer measures the whole link.
         let capacity = Some(self.host.get_link_capacity()).filter(|&capacity| capacity > 0);
         let rate = capacity.unwrap_or_else(|| self.exchange.get_link_rate()) as f64;

@@ -97,6 +97,10 @@ impl BlockProvider for CacheProvider<'_> {
         self.files.add_to_bitmap(now, blob_id, words);
     }
 
+    fn get_advertise_interval(&self) -> Duration {
+        self.memory.get_advertise_interval()
+    }
+
     fn poll_message(&mut self) -> Option<SourceMessage> {
         self.files.poll_status().map(SourceMessage::Status)
     }

@@ -6,13 +6,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use heronfs_exchange::{Block, Extent};
 use heronfs_memory::{BlockBuffer, SharedMemory};
-use heronfs_proto::hash_tree::{evaluate_proof, hash_block};
 use heronfs_proto::{BLOCK_BYTES, ChunkSize};
 use tokio::net::UnixStream;
 use tokio::time::timeout;
 
-use crate::extent::{count_data_bytes, get_hash_index};
-use crate::record::{HEADER_BYTES, Header, decode_block};
+use crate::extent::count_data_bytes;
+use crate::record::{HEADER_BYTES, Header, decode_block, verify_block};
 use crate::shared_records::get_slot_offset;
 
 /// An unverified block.
@@ -81,13 +80,7 @@ pub(super) fn verify_records(
             BLOCK_BYTES => buffer.freeze(),
             _ => Bytes::copy_from_slice(&buffer.as_ref()[..length]),
         };
-        let block = decode_block(&header, data)?;
-        let (block_hash, leaf_index) =
-            (hash_block(index.into(), &block.data), index % chunk_size.block_count());
-        let chunk_hash = evaluate_proof(block_hash, leaf_index, block.leaf_count, &block.proof)?;
-        let is_valid = block.data.len() == length
-            && chunk_hash == extent.chunk_hashes[get_hash_index(extent, index, chunk_size)];
-        is_valid.then_some(block)
+        decode_block(&header, data).filter(|block| verify_block(block, extent, index, chunk_size))
     };
     records.zip(extent.blocks.clone()).map(verify_record).collect()
 }

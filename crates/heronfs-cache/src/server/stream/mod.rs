@@ -3,10 +3,12 @@
 //! Six loops run concurrently. `receive_requests` passes extents to `plan_runs`, which divides
 //! them into stored and missing runs as the read-ahead reaches them. `prepare_runs` reads stored runs
 //! from the disk, `receive_blocks` admits the blocks of the missing runs, and `send_runs` sends all
-//! runs in order. `measure_disk` reads one run that the stream does not depend on.
+//! runs in order. `supply_runs` reads missing runs from a slow disk before they arrive.
 
 mod planning;
+mod preparation;
 mod sending;
+mod supply;
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -22,8 +24,9 @@ use tokio::net::unix::{ReadHalf, WriteHalf};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use self::planning::{PendingRun, PreparedRun};
+use self::preparation::{PendingRun, PreparedRun};
 use self::sending::Sender;
+use self::supply::SpareRun;
 use super::HostCache;
 use super::writer::Write;
 use crate::extent::is_valid_extent;
@@ -56,12 +59,9 @@ struct State {
     /// The stored runs, before and after their preparation.
     pending_runs: VecDeque<PendingRun>,
     prepared_runs: VecDeque<PreparedRun>,
-    /// The total of `pending_runs`.
-    disk_cost: f64,
-    /// The run that `measure_disk` reads, until that has ended.
-    measured_run: Option<PendingRun>,
-    /// The plan has waited for the first measurement of the disk.
-    has_awaited_disk: bool,
+    /// The missing runs that a slow disk has, and the latest [`BlockStream::get_supply_end`].
+    spare_runs: VecDeque<SpareRun>,
+    supply_end: u64,
     /// The blocks of the missing runs that have not arrived, and those that are not yet sent.
     missing_ids: VecDeque<BlockId>,
     fetched_blocks: VecDeque<DeliveredBlock>,
@@ -69,7 +69,8 @@ struct State {
     pushed_count: u64,
     planned_count: u64,
     sent_count: u64,
-    /// The part of `sent_count` that came from the exchange.
+    /// The parts of `planned_count` and of `sent_count` that come from the exchange.
+    missing_count: u64,
     consumed_count: u64,
 }
 
@@ -79,7 +80,8 @@ impl State {
     }
 
     fn get_read_ahead_count(&self) -> u64 {
-        self.limits.fetch_count.saturating_sub(self.sent_count).min(self.horizon)
+        let horizon = self.horizon.max(self.supply_end.saturating_sub(self.consumed_count));
+        self.limits.fetch_count.saturating_sub(self.sent_count).min(horizon)
     }
 }
 
@@ -124,7 +126,7 @@ pub(super) async fn serve_stream(
         result = stream.receive_requests(reader) => result,
         never = stream.plan_runs() => match never {},
         never = stream.prepare_runs() => match never {},
-        never = stream.measure_disk() => match never {},
+        never = stream.supply_runs() => match never {},
         Err(error) = stream.receive_blocks() => Err(error),
         Err(error) = sender.send_runs() => Err(error),
     };
@@ -234,8 +236,10 @@ impl Stream<'_> {
             self.wait_until(|state| state.fetched_blocks.len() < MAX_BATCH_BLOCKS).await;
             let blocks = self.receive_batch(&self.fetch).await?;
             let horizon = self.fetch.get_horizon();
+            let has_used_disk = self.state.borrow().supply_end > 0;
+            let supply_end = if has_used_disk { self.fetch.get_supply_end() } else { 0 };
             let identified_blocks: Vec<_> = self.update_state(|state| {
-                state.horizon = horizon;
+                (state.horizon, state.supply_end) = (horizon, supply_end);
                 let block_ids = state.missing_ids.drain(..blocks.len());
                 block_ids.zip(blocks.iter().map(|delivered| delivered.block.clone())).collect()
             });
@@ -257,7 +261,15 @@ impl Stream<'_> {
             blocks: run.iter().map(|(_, block)| block.clone()).collect(),
             is_warming: self.is_warming,
         };
-        let writes: Vec<_> = blocks.chunk_by(is_continued).map(create_write).collect();
+        // A write would make a stored chunk count as dirty, and a busy disk then removes it.
+        let is_new = |run: &&[(BlockId, Block)]| {
+            let leaves =
+                self.cache.store.lock_inventory().get_leaves(run[0].0.get_chunk_id(chunk_size));
+            self.is_warming
+                || run.iter().any(|(id, _)| !leaves.contains(id.get_leaf_index(chunk_size)))
+        };
+        let writes: Vec<_> =
+            blocks.chunk_by(is_continued).filter(is_new).map(create_write).collect();
         for write in writes {
             self.cache.admit_blocks(write).await;
         }

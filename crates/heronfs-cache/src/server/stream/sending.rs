@@ -1,6 +1,5 @@
 //! Sends the runs of a stream in order: a stored one with `sendfile`, and a fetched one through memory.
 
-use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io::{self, IoSlice};
 use std::sync::atomic::Ordering;
@@ -12,7 +11,7 @@ use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::unix::WriteHalf;
 use tokio::time::timeout;
 
-use super::planning::PreparedRun;
+use super::preparation::{PreparedRun, Refetch};
 use super::{Run, State, Stream};
 use crate::extent::count_data_bytes;
 use crate::protocol::{IDLE_TIMEOUT, MAX_BATCH_BLOCKS, Reply, encode_frame, write_frame};
@@ -51,7 +50,7 @@ impl Sender<'_, '_> {
                     self.send_stored_run(extent, run).await?;
                 }
                 PreparedRun::Fetched(fetch) => {
-                    self.send_refetched_run(extent, fetch).await?;
+                    self.send_refetched_run(extent, &fetch).await?;
                     stream.fetch.record_cached_blocks(0, BootTime::now() - started_at);
                 }
             }
@@ -123,25 +122,27 @@ impl Sender<'_, '_> {
         Ok(())
     }
 
-    async fn send_refetched_run(
-        &mut self,
-        mut extent: Extent,
-        fetch: BlockStream,
-    ) -> io::Result<()> {
-        let (stream, mut fetched) = (self.stream, VecDeque::new());
+    async fn send_refetched_run(&mut self, mut extent: Extent, fetch: &Refetch) -> io::Result<()> {
+        let stream = self.stream;
         while !extent.blocks.is_empty() {
             self.wait_until_sendable(|_| true).await?;
-            if fetched.is_empty() {
-                let batch = stream.receive_batch(&fetch);
-                fetched.extend(self.send_heartbeats_during(&fetch, batch).await??);
-                let blob_id = extent.segment_id.blob_id;
-                let block_ids = extent.blocks.clone().map(|index| BlockId { blob_id, index });
-                let blocks = fetched.iter().map(|delivered| delivered.block.clone());
-                stream.admit_blocks(&Vec::from_iter(block_ids.zip(blocks))).await;
+            if fetch.blocks.lock().0.is_empty() {
+                let batch = stream.receive_batch(&fetch.stream);
+                let batch = self.send_heartbeats_during(&fetch.stream, batch).await??;
+                fetch.blocks.lock().0.extend(batch);
             }
-            let block_count = self.start_batch(&mut extent, fetched.len())?;
+            let (blob_id, start) = (extent.segment_id.blob_id, extent.blocks.start);
+            let block_count = self.start_batch(&mut extent, fetch.blocks.lock().0.len())?;
+            let blocks = {
+                let (fetched, sent_count) = &mut *fetch.blocks.lock();
+                *sent_count += block_count as u64;
+                Vec::from_iter(fetched.drain(..block_count))
+            };
+            fetch.advance_stream();
             stream.advance_fetch();
-            let blocks = Vec::from_iter(fetched.drain(..block_count));
+            let identify_block =
+                |(index, it): (_, &DeliveredBlock)| (BlockId { blob_id, index }, it.block.clone());
+            stream.admit_blocks(&Vec::from_iter((start..).zip(&blocks).map(identify_block))).await;
             timeout(IDLE_TIMEOUT, self.send_blocks(&blocks)).await??;
         }
         Ok(())

@@ -1,0 +1,162 @@
+//! Has the stored runs of a stream in the page cache when their turn comes, or else fetches them.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use heronfs_exchange::{BlockStream, DeliveredBlock, Extent, MAX_WINDOW_BLOCKS};
+use heronfs_proto::BootTime;
+use parking_lot::Mutex;
+use tokio::time::timeout;
+
+use super::Stream;
+use crate::server::Requester;
+use crate::server::disk_read::{DISK_TIMEOUT, RESIDENCE_TIME, StoredRun};
+
+/// Each open run holds a file descriptor.
+pub(super) const MAX_OPEN_RUNS: usize = 24;
+/// The disk can pause for this long without causing a fetch.
+const MAX_DELAY: Duration = Duration::from_millis(100);
+/// The part of the time for a whole chunk that the shortest read takes too.
+const SEEK_SHARE: f64 = 0.25;
+
+/// A run that the cache has stored, before it is ready to be sent.
+#[derive(Clone)]
+pub(super) struct PendingRun {
+    pub extent: Extent,
+    /// Present if the run was in the page cache at this time.
+    pub resident: Option<(StoredRun, BootTime)>,
+}
+
+/// Where the blocks of a [`PendingRun`] come from.
+pub(super) enum PreparedRun {
+    /// The run was in the page cache at this time.
+    Resident(StoredRun, BootTime),
+    Fetched(Arc<Refetch>),
+}
+
+/// The fetch of the stored runs that the disk has failed to deliver, in their order.
+pub(super) struct Refetch {
+    pub stream: BlockStream,
+    /// The blocks that have arrived and are not sent, and the number of those that are.
+    pub blocks: Mutex<(VecDeque<DeliveredBlock>, u64)>,
+}
+
+impl Refetch {
+    /// Moves the read-ahead to the blocks that are sent.
+    pub fn advance_stream(&self) {
+        self.stream.advance(self.blocks.lock().1, MAX_WINDOW_BLOCKS);
+    }
+}
+
+impl Stream<'_> {
+    /// Prepares the stored runs in order, one at a time.
+    pub(super) async fn prepare_runs(&self) -> Infallible {
+        let mut refetch = Weak::new();
+        loop {
+            self.wait_until(|state| {
+                !state.pending_runs.is_empty() && state.prepared_runs.len() < MAX_OPEN_RUNS
+            })
+            .await;
+            let pending = self.state.borrow().pending_runs[0].clone();
+            let prepared = self.prepare_run(pending, &mut refetch).await;
+            self.update_state(|state| {
+                state.pending_runs.pop_front();
+                state.prepared_runs.push_back(prepared);
+            });
+        }
+    }
+
+    /// Returns `prepared`, the next run to be sent, in a state in which `sendfile` does not block.
+    pub(super) async fn renew_run(&self, extent: &Extent, prepared: PreparedRun) -> PreparedRun {
+        let PreparedRun::Resident(run, checked_at) = prepared else { return prepared };
+        let pending = PendingRun { extent: extent.clone(), resident: Some((run, checked_at)) };
+        // It precedes the runs that are being fetched.
+        self.prepare_run(pending, &mut Weak::new()).await
+    }
+
+    async fn prepare_run(&self, pending: PendingRun, refetch: &mut Weak<Refetch>) -> PreparedRun {
+        let PendingRun { extent, resident } = pending;
+        let run = match resident {
+            Some((run, checked_at)) if BootTime::now() - checked_at < RESIDENCE_TIME => {
+                return PreparedRun::Resident(run, checked_at);
+            }
+            Some((run, _)) if run.is_resident() => Some(run),
+            _ => match self.open_resident_run(&extent) {
+                Some(run) => Some(run),
+                None => self.read_run_in_time(&extent).await,
+            },
+        };
+        if let Some(run) = run {
+            return PreparedRun::Resident(run, BootTime::now());
+        }
+        let fetch = refetch.upgrade().unwrap_or_else(|| {
+            let (block_count, locator) =
+                (extent.blocks.len() as u64, self.cache.host.create_locator());
+            let stream = self.cache.exchange.open_stream(block_count, false, locator);
+            Arc::new(Refetch { stream, blocks: Mutex::default() })
+        });
+        *refetch = Arc::downgrade(&fetch);
+        fetch.stream.push_extent(extent);
+        fetch.advance_stream();
+        self.record_download();
+        PreparedRun::Fetched(fetch)
+    }
+
+    pub(super) fn may_read_disk(&self) -> bool {
+        !self.cache.is_disk_stalled() && (self.is_warming || !self.cache.host.is_disk_busy())
+    }
+
+    /// Returns whether the disk is expected to deliver a run before the network would.
+    pub(super) fn may_wait_for_disk(&self) -> bool {
+        self.may_read_disk() && (self.is_warming || !self.is_long || self.cache.is_disk_fast())
+    }
+
+    /// Returns the time of the read of `extent`, relative to that of a whole chunk.
+    fn compute_disk_cost(&self, extent: &Extent) -> f64 {
+        let chunk_share = extent.blocks.len() as f64 / f64::from(self.get_chunk_blocks());
+        SEEK_SHARE + (1.0 - SEEK_SHARE) * chunk_share
+    }
+
+    /// Returns `None` if the file is unreadable or the disk is late. Since the plan, the disk can have
+    /// become slower, the link faster, and a run can have left the page cache.
+    async fn read_run_in_time(&self, extent: &Extent) -> Option<StoredRun> {
+        if !self.may_wait_for_disk() {
+            return None;
+        }
+        let chunk_time = self.cache.get_chunk_read_time().filter(|_| !self.is_warming);
+        let max_time = chunk_time.map_or(DISK_TIMEOUT, |time| {
+            2 * time.mul_f64(self.compute_disk_cost(extent)) + MAX_DELAY
+        });
+        self.read_run_within(extent, max_time).await
+    }
+
+    /// Like [`Self::read_run`], but it gives up after `max_time` or [`DISK_TIMEOUT`].
+    pub(super) async fn read_run_within(
+        &self,
+        extent: &Extent,
+        max_time: Duration,
+    ) -> Option<StoredRun> {
+        let result = timeout(max_time.min(DISK_TIMEOUT), self.read_run(extent)).await;
+        match result {
+            Ok(_) => {}
+            Err(_) if max_time >= DISK_TIMEOUT => self.cache.record_disk_timeout(),
+            // A read that has overrun its time is expected to need as long again.
+            Err(_) => self
+                .cache
+                .record_chunk_read_time(2 * max_time.div_f64(self.compute_disk_cost(extent))),
+        }
+        result.ok()?
+    }
+
+    /// Reads the stored `extent` into the page cache, and records the disk's speed.
+    pub(super) async fn read_run(&self, extent: &Extent) -> Option<StoredRun> {
+        let (started_at, (chunk_id, range)) = (BootTime::now(), self.locate_records(extent));
+        let run = self.cache.open_run(chunk_id, range).await?;
+        self.cache.load_run(&run, Requester::LocalProcess).await.then_some(())?;
+        let read_time = BootTime::now() - started_at;
+        self.cache.record_chunk_read_time(read_time.div_f64(self.compute_disk_cost(extent)));
+        Some(run)
+    }
+}
