@@ -38,7 +38,6 @@ fn build_options(directory: &TempDir, has_snapshots: bool) -> RunOptions {
 
 /// `HERONFS_HISTORY_SEED` and `HERONFS_HISTORY_SECONDS` select another run.
 #[test]
-#[ignore = "unfinished"]
 fn history_keeps_every_promise_while_the_volume_is_encrypted_under_faults() {
     let directory = TempDir::with_prefix("heronfs-history-").unwrap();
     extract_archive("feature-level-2.tar.gz", &directory.path().join("cluster"));
@@ -56,8 +55,9 @@ fn history_keeps_every_promise_while_the_volume_is_encrypted_under_faults() {
                 (finished.exit_code() == Some(0)).then_some(()).ok_or(finished.get_stderr())
             })
         };
-        // The check of copies knows no edited files, and the quota is too small.
+        // The check of copies knows only files of one blob, and the quota is too small.
         run_until_success(&["rm", "/data/edited"]);
+        run_until_success(&["rm", "/data/s3/multipart"]);
         run_until_success(&["volume", "quota", "data", "1TB"]);
         // Until the finalization, the clients write plaintext.
         std::thread::sleep(options.duration / 3);

@@ -36,7 +36,6 @@ fn destroy_indexes(cluster: &TestCluster, indexes: &[usize]) {
 }
 
 #[test]
-#[ignore = "unfinished"]
 fn import_restores_a_cluster_that_has_lost_every_index_peer_and_reclaims_nothing_until_confirmed() {
     let cluster = TestCluster::start_with(11, |options| {
         options.certificate_lifetime = Some(Duration::from_secs(86_400));
@@ -64,7 +63,8 @@ fn import_restores_a_cluster_that_has_lost_every_index_peer_and_reclaims_nothing
     import_index(&cluster, "data", "data.age").expect_failure(1, "has a quorum");
     cluster.assert_content("/data/lost", &content);
 
-    let index_peers = [0, 1, 2, 3, 4];
+    let index_peers =
+        Vec::from_iter((0..11).filter(|&index| !cluster.peers()[index].is_enrolled()));
     cluster.kill_peers(&index_peers);
     index_peers.iter().for_each(|&index| cluster.peers()[index].wipe().unwrap());
     cluster.restart_peers(&index_peers).unwrap();

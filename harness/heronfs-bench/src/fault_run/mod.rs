@@ -60,7 +60,7 @@ pub struct RunOptions {
     pub certificate_lifetime: Option<Duration>,
     /// With `certificate_lifetime`: the index peers are the 5 seeds, and further ones up to this number.
     pub index_peer_count: usize,
-    /// Whether `directory` has a stopped cluster, such as one of an earlier release, to use.
+    /// Whether `directory` has a stopped cluster to use, with the default chunk size.
     pub reopens_cluster: bool,
     /// No fault starts after this time.
     pub duration: Duration,
@@ -212,7 +212,9 @@ fn start_cluster(options: &RunOptions) -> Result<LocalCluster> {
     );
     let mut cluster_options =
         ClusterOptions::new(options.program.clone(), directory, options.peer_count);
-    cluster_options.parameters.chunk_size = ChunkSize::try_from(CHUNK_BYTES)?;
+    if !options.reopens_cluster {
+        cluster_options.parameters.chunk_size = ChunkSize::try_from(CHUNK_BYTES)?;
+    }
     cluster_options.first_group_id = options.has_partitions.then_some(FIRST_GROUP_ID);
     cluster_options.peer_arguments.extend(options.has_cache.then(|| CACHE_ARGUMENT.to_owned()));
     cluster_options.certificate_lifetime = options.certificate_lifetime;
