@@ -2,8 +2,8 @@
 
 use heronfs_proto::codec::measure_encoded_size;
 use heronfs_proto::index::{
-    Entry, IndexError, ListedEntry, ListedVersion, MAX_PAGE_BYTES, MAX_PAGE_LENGTH, Page,
-    RetiredEntry, VersionCursor, VersionId,
+    Entry, EntryKind, IndexError, ListedEntry, ListedVersion, MAX_PAGE_BYTES, MAX_PAGE_LENGTH,
+    Page, RetiredEntry, VersionCursor, VersionId,
 };
 use heronfs_proto::path::VolumePath;
 use serde::Serialize;
@@ -43,9 +43,13 @@ impl<Item: Serialize, Cursor> PageBuilder<Item, Cursor> {
 
     /// Adds `item`, or marks the page as truncated if it is full.
     fn push(&mut self, cursor: Cursor, item: Item) {
+        self.push_measured(cursor, measure_encoded_size(&item), item)
+    }
+
+    fn push_measured(&mut self, cursor: Cursor, byte_count: usize, item: Item) {
         self.is_truncated = self.items.len() == self.limit || self.byte_count > MAX_PAGE_BYTES;
         if !self.is_truncated {
-            self.byte_count += measure_encoded_size(&item);
+            self.byte_count += byte_count;
             self.items.push(item);
             self.last_cursor = Some(cursor);
         }
@@ -96,6 +100,25 @@ pub(crate) fn collect_page<V, Item: Serialize, Cursor>(
     Ok(page.finish())
 }
 
+/// Returns about the encoded size of `entry`. Encoding it would take a third of the time of a listing.
+fn estimate_entry_size(entry: &Entry) -> usize {
+    const FIXED_BYTES: usize = 96;
+    const BLOB_BYTES: usize = 40;
+    const SLICE_BYTES: usize = 16;
+    let kind_bytes = match &entry.kind {
+        EntryKind::File | EntryKind::Directory => 0,
+        EntryKind::Symlink { target } => target.len(),
+        EntryKind::SplicedFile { slices } => slices.len() * SLICE_BYTES,
+    };
+    let blob_bytes = entry.blobs.iter().map(|blob| match blob.striping.is_striped() {
+        true => measure_encoded_size(blob),
+        false => BLOB_BYTES,
+    });
+    let pairs = entry.metadata.iter().flat_map(|(key, value)| [key.as_str(), value]);
+    let texts = pairs.chain(entry.etag.as_deref()).chain(entry.author.as_deref());
+    FIXED_BYTES + kind_bytes + blob_bytes.chain(texts.map(|text| text.len() + 1)).sum::<usize>()
+}
+
 struct Walk<'a, T> {
     state: &'a State<T>,
     top: &'a VolumePath,
@@ -141,7 +164,8 @@ impl<T: Table> Walk<'_, T> {
             };
             let path = self.top.join(key.trim_end_matches('/'))?;
             let version = entry.version;
-            self.page.push(key.clone(), ListedEntry { path, entry });
+            let byte_count = path.as_str().len() + estimate_entry_size(&entry);
+            self.page.push_measured(key.clone(), byte_count, ListedEntry { path, entry });
             if self.is_recursive && key.ends_with('/') {
                 self.visit(version, &key, "", "")?;
             }

@@ -192,7 +192,8 @@ impl WritableState<'_> {
         usage.file_count += u64::from(!entry.is_directory());
         usage.file_bytes =
             usage.file_bytes.saturating_add(if entry.is_file() { entry.size } else { 0 });
-        let mut node = Node::from(Entry { author: self.author.as_deref().map(Box::from), ..entry });
+        let author = self.author.as_deref().filter(|_| !entry.is_directory()).map(Box::from);
+        let mut node = Node::from(Entry { author, ..entry });
         self.link_node(location, &mut node)?;
         Ok(node.entry)
     }

@@ -49,8 +49,8 @@ fn split_preserved_key(key: &Key<PreservedEntry>) -> Result<(VersionId, String),
     split_child_key(&child_key).map(|(parent, name)| (parent, name.to_owned()))
 }
 
-/// Returns the paths at which `mutation` changes an entry.
-fn list_changed_paths(mutation: &Mutation) -> Vec<&VolumePath> {
+/// Returns the paths of `mutation` that must be outside every snapshot.
+fn list_target_paths(mutation: &Mutation) -> Vec<&VolumePath> {
     match mutation {
         Mutation::Rename { source, destination } => vec![source, &destination.path],
         Mutation::Commit { destination, .. }
@@ -413,7 +413,7 @@ impl<T: Table> State<T> {
         if self.header.snapshots.count == 0 {
             return Ok(());
         }
-        let mut paths = list_changed_paths(mutation).into_iter();
+        let mut paths = list_target_paths(mutation).into_iter();
         paths.try_for_each(|path| self.check_outside_snapshots(path))
     }
 }

@@ -186,6 +186,10 @@ impl Mutation {
             | Self::CommitPart { .. }
             | Self::AbortMultipart { .. }
             | Self::ReleaseSpace { .. }
+            | Self::CreateSnapshot { .. }
+            | Self::DeleteSnapshot { .. }
+            | Self::SetProtection { .. }
+            | Self::Purge { .. }
             | Self::ReserveName { .. }
             | Self::ReleaseName { .. }
             | Self::OpenLockSession

@@ -193,3 +193,41 @@ fn find_complete_voter(cluster: &TestCluster, stopped_peers: &[usize]) -> Result
     }
     Err("no live peer is a voter".to_owned())
 }
+
+/// Prints the times of a snapshot's creation and deletion, and the longest write beside each.
+#[test]
+#[ignore = "a measurement of several minutes"]
+fn measure_snapshot_of_a_million_files() {
+    const FILE_COUNT: u32 = 1_000_000;
+    const CHANGE_COUNT: u32 = 100_000;
+    const PAUSE: Duration = Duration::from_millis(500);
+    let (cluster, runtime) = (TestCluster::start(3), Runtime::new().unwrap());
+    let client = crate::voter_replacement::connect_client(&runtime, &cluster);
+    cluster.run(&["volume", "retention", "data", "0s"]).expect_success();
+    runtime.block_on(create_files(&client, "data", FILE_COUNT));
+    let get_stored_bytes =
+        || cluster.run(&["volume", "list", "--json"]).expect_json()["stored_bytes"].clone();
+    // The writer replaces files that the snapshot has.
+    let measure_action = |name: &str, action: &dyn Fn()| {
+        let writer = Writer::start(&runtime, &client, CHANGE_COUNT);
+        std::thread::sleep(PAUSE);
+        let start = Instant::now();
+        action();
+        let time = start.elapsed();
+        std::thread::sleep(PAUSE);
+        println!("{name}: {time:.1?}, longest write and read {:.1?}", writer.finish(&runtime).1);
+    };
+    let run_snapshot = |verb| drop(cluster.run(&["snapshot", verb, "/data", "s"]).expect_success());
+    for _ in 0..3 {
+        measure_action("nothing", &|| std::thread::sleep(PAUSE));
+        measure_action("create", &|| run_snapshot("create"));
+        runtime.block_on(create_files(&client, "data", CHANGE_COUNT));
+        measure_action("diff", &|| run_snapshot("diff"));
+        measure_action("delete", &|| {
+            run_snapshot("delete");
+            wait_until(|| {
+                (get_stored_bytes() == 4 * FILE_COUNT).then_some(()).ok_or("not freed".into())
+            });
+        });
+    }
+}
