@@ -4,6 +4,7 @@
 //! 4 KiB pages that costs 16 page faults for each block, and delays the exit of the process. Blocks
 //! therefore live in slabs of huge pages, and return to a free list.
 
+use std::cmp::Reverse;
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -46,10 +47,16 @@ impl BlockBuffer {
 /// Returns the pages of the free buffers to the kernel.
 #[expect(unsafe_code, reason = "no safe wrapper of MADV_DONTNEED exists")]
 pub fn release_free_buffers() {
-    for slot in FREE_SLOTS.lock().iter_mut() {
-        let advice = rustix::mm::Advice::LinuxDontNeed;
-        // SAFETY: the slot is borrowed exclusively, and the call only sets its bytes to zero.
-        let _ = unsafe { rustix::mm::madvise(slot.as_mut_ptr().cast(), slot.len(), advice) };
+    let mut slots = FREE_SLOTS.lock();
+    slots.sort_unstable_by_key(|slot| Reverse(slot.as_ptr()));
+    // One call for adjacent slots leaves a huge page whole, so its next use is one fault again.
+    let is_adjacent =
+        |upper: &&mut [u8], lower: &&mut [u8]| lower.as_ptr_range().end == upper.as_ptr();
+    for run in slots.chunk_by_mut(is_adjacent) {
+        let (start, length) = (run[run.len() - 1].as_mut_ptr(), run.len() * BLOCK_BYTES);
+        // SAFETY: the slots are borrowed exclusively, and the call only sets their bytes to zero.
+        let _ =
+            unsafe { rustix::mm::madvise(start.cast(), length, rustix::mm::Advice::LinuxDontNeed) };
     }
 }
 

@@ -7,6 +7,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use heronfs_memory::BlockBuffer;
 use heronfs_net::{Connection, ConnectionReader, ConnectionWriter, Network};
 use heronfs_proto::transfer::{
     Bypass, ChunkDigest, ChunkHeader, Contention, CopyState, HolderEvent, MAX_CHAIN_LENGTH,
@@ -17,7 +18,6 @@ use tokio::io::AsyncWriteExt;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::BufferPool;
 use crate::digest::BlockVerifier;
 use crate::forward::{ChunkFeed, add_bypass, forward_chunk};
 use crate::hop::{HEARTBEAT_INTERVAL, HopPool};
@@ -85,7 +85,6 @@ pub struct UploadServer<S> {
     sink: Arc<S>,
     pool: HopPool,
     buffer_budget: Arc<Semaphore>,
-    block_buffers: BufferPool,
     /// The number of consecutive chunks, up to the latest, that were slow to store.
     slow_store_count: Arc<AtomicU32>,
 }
@@ -199,14 +198,12 @@ impl<S: ChunkSink> UploadServer<S> {
     pub fn new(network: Network, sink: Arc<S>) -> Self {
         let (local_id, chunk_size) = (network.identity().key_id, network.parameters().chunk_size);
         let buffer_budget = Arc::new(Semaphore::new(BUFFER_BUDGET_BYTES));
-        let (pool, block_buffers) = (HopPool::new(network), BufferPool::default());
         Self {
             local_id,
             chunk_size,
             sink,
-            pool,
+            pool: HopPool::new(network),
             buffer_budget,
-            block_buffers,
             slow_store_count: Arc::default(),
         }
     }
@@ -260,10 +257,9 @@ impl<S: ChunkSink> UploadServer<S> {
             }
             UploadFrame::Block(stream_id, length) => {
                 let block = if length as usize == BLOCK_BYTES {
-                    let mut buffer = self.block_buffers.take_buffer();
-                    buffer.bytes.resize(BLOCK_BYTES, 0);
-                    reader.read_payload_into(&mut buffer.bytes).await?;
-                    buffer.into()
+                    let mut buffer = BlockBuffer::allocate()?;
+                    reader.read_payload_into(buffer.as_mut()).await?;
+                    buffer.freeze()
                 } else {
                     read_block(reader, length).await?
                 };
