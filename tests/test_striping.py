@@ -9,7 +9,7 @@ from pathlib import Path
 import boto3
 import pytest
 
-from local_cluster import ACCESS_KEY, BINARY, SECRET_KEY, pause_processes, start_cluster
+from local_cluster import ACCESS_KEY, BINARY, SECRET_KEY, pause_processes, start_cluster, wait_until
 
 MIB = 1 << 20
 CONTENT_BYTES = 22 * MIB + 5
@@ -48,7 +48,7 @@ def test_file_and_pipe_have_the_same_content_and_hash(cluster, volume_directory,
     cluster.run("put", tmp_path / "source", "/data/file")
     cluster.run("put", "-", "/data/pipe", input=content)
     for name in ("file", "pipe"):
-        # A pipe is striped only if it outruns its upload, which the test of a draft enforces.
+        # A pipe is striped only if it outruns its upload, which the next test enforces.
         assert_content(cluster, name, content)
         assert (volume_directory / name).read_bytes() == content
         cluster.run("get", f"/data/{name}", tmp_path / name)
@@ -57,6 +57,22 @@ def test_file_and_pipe_have_the_same_content_and_hash(cluster, volume_directory,
     assert entries[0]["stripe_width"] == 6
     assert entries[0]["blake3"] == entries[1]["blake3"]
     cluster.run("fsck", "/data")
+
+
+def test_pipe_that_outruns_its_upload_is_striped(cluster):
+    def count_chunk_files() -> int:
+        return len(list(cluster.directory.glob("*/chunks/*.*.*")))
+
+    content, expected_count = os.urandom(CONTENT_BYTES), count_chunk_files() + 6 * 16
+    argv = [BINARY, "put", "-", "/data/fast-pipe"]
+    with subprocess.Popen(argv, env=cluster.environment, stdin=subprocess.PIPE, bufsize=0) as put:
+        # The backlog is bounded by the rate of the link, which these 16 chunks measure.
+        put.stdin.write(content[:MIB])
+        wait_until(lambda: count_chunk_files() >= expected_count, "the first chunks")
+        with pause_processes(cluster.list_peer_process_ids()):
+            put.stdin.write(content[MIB:])
+    assert put.returncode == 0
+    assert_striped_content(cluster, "fast-pipe", content)
 
 
 @pytest.mark.parametrize("limit_bytes", [0, 200_000])

@@ -187,7 +187,11 @@ impl Uploader {
 impl UploaderState {
     fn resize_windows(&self) {
         let chain_count = self.monitor.lock().holder_loads.count_chains();
-        let (transmit_bytes, upload_bytes) = self.link_meter.lock().compute_windows(chain_count);
+        let mut link_meter = self.link_meter.lock();
+        if chain_count <= 1 {
+            link_meter.reset_chunk_time();
+        }
+        let (transmit_bytes, upload_bytes) = link_meter.compute_windows(chain_count);
         self.transmit_window.set_size(transmit_bytes);
         self.upload_window.set_size(upload_bytes);
     }
@@ -209,16 +213,17 @@ impl UploaderState {
         let share_bytes =
             (length as usize).min(TRANSMIT_WINDOW_BYTES / MIN_CHUNKS_IN_TRANSMIT_WINDOW);
         let chain_permit = chain.transmit_window.acquire_bytes(share_bytes).await;
-        let link_permit = self.transmit_window.acquire_bytes(share_bytes).await;
+        let link_permit =
+            chain.link_queue.acquire_bytes(&self.transmit_window, chunk_index, share_bytes).await;
         let may_change = !self.monitor.lock().has_normal_head(chain);
         let (rotation, head_guard) =
             chain.head_rotation.enter_chain(BootTime::now(), chunk_index, may_change).await;
         outcome.queue_permit = None;
-        let rate_sample = self.link_meter.lock().begin_sample(BootTime::now());
+        let chain_bytes = chain.transmit_window.get_used_bytes();
+        let rate_sample = self.link_meter.lock().begin_sample(BootTime::now(), chain_bytes);
         let (mut transmit_permits, mut head_guard) =
             (Some([chain_permit, link_permit]), Some(head_guard));
         let queued_bytes = self.transmit_window.get_used_bytes().max(share_bytes);
-        let chain_bytes = chain.transmit_window.get_used_bytes();
         let _token = self.attempts.token();
         let is_direct = queued_bytes <= BLOCK_BYTES && self.attempts.len() <= MAX_DIRECT_ATTEMPTS;
         let chunk = ChunkStart { rotation, length, queued_bytes, chain_bytes, is_direct };
