@@ -4,6 +4,7 @@ use std::ffi::OsStr;
 use std::io;
 use std::path::Path;
 
+use bytes::Bytes;
 use fuser::{
     AccessFlags, CopyFileRangeFlags, Errno, FallocateFlags, FileHandle, FileType, Filesystem,
     INodeNo, KernelConfig, LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr,
@@ -266,12 +267,21 @@ impl Filesystem for Dispatcher {
         lock_owner: Option<LockOwner>,
         reply: ReplyData,
     ) {
+        let (range, thread_id) = (offset..offset + u64::from(length), request.pid());
+        if let Some(preload) = self.file_system.find_preload(handle.0) {
+            let handle_id = if lock_owner.is_some() { handle.0 } else { preload.handle_id };
+            return self.dispatch_page_read(request, reply, handle_id, async move |fs| {
+                match lock_owner {
+                    Some(_) => Ok(preload.claim_range().await),
+                    None => fs.read_preloaded_pages(&preload, range, thread_id).await,
+                }
+            });
+        }
         // Only a read with `O_DIRECT` names a lock owner. It has pinned its destination, which an invalidation
         // can detach from a mapped file. After a short reply, the kernel reads the rest through its page cache.
         if lock_owner.is_some() {
             return reply.data(&[]);
         }
-        let (range, thread_id) = (offset..offset + u64::from(length), request.pid());
         self.dispatch_page_read(request, reply, handle.0, async move |fs| {
             fs.read_file(convert_handle(inode, handle), range, thread_id).await
         });
@@ -295,7 +305,7 @@ impl Filesystem for Dispatcher {
             false => WriteOrigin::Call { flags: convert_flags(flags), caller },
         };
         self.dispatch_change(request, reply, [ChangeTarget::Inode(inode.0)], |fs| {
-            let data = data.to_vec();
+            let data = Bytes::copy_from_slice(data);
             async move { fs.write_file(convert_handle(inode, handle), offset, &data, origin).await }
         });
     }

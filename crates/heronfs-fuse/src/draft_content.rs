@@ -8,7 +8,7 @@
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
@@ -25,7 +25,7 @@ use tokio::task::block_in_place;
 
 use crate::inode_state::{build_placeholder, can_replace};
 use crate::queue::description::{ContentLayout, DraftDescription};
-use crate::spool::Spool;
+use crate::spool::{Spool, SpoolFile};
 use crate::spool_directory::{DraftRecord, SpoolDirectory};
 
 /// The size of the pieces in which a commit reads the draft.
@@ -96,6 +96,7 @@ struct StreamedPrefix {
 /// What a checkpoint needs of a draft's content, whose lock an upload can hold for long.
 pub(crate) struct SharedLayout {
     pub record: Arc<DraftRecord>,
+    file: OnceLock<Arc<SpoolFile>>,
     ranges: Mutex<RangeSet<u64>>,
     /// The version and the length of [`Base`].
     base: Mutex<(VersionId, u64)>,
@@ -104,6 +105,11 @@ pub(crate) struct SharedLayout {
 }
 
 impl SharedLayout {
+    /// Returns once the spool's file has the bytes of each layout that was returned earlier. This blocks.
+    pub(crate) fn flush_write(&self) -> io::Result<()> {
+        self.file.get().map_or(Ok(()), |file| file.flush_write().map(drop))
+    }
+
     /// Returns the layout of the first `length` bytes, without checksums.
     pub(crate) fn get_layout(&self, length: u64) -> ContentLayout {
         let (mut ranges, (base_version, base_length)) =
@@ -139,6 +145,7 @@ impl DraftContent {
     fn from_parts(client: Client, volume: Name, spool: Spool, entry: Entry) -> Self {
         let shared = Arc::new(SharedLayout {
             record: spool.record.clone(),
+            file: OnceLock::new(),
             ranges: Mutex::default(),
             base: (entry.version, entry.size).into(),
             checkpointed_at: BootTime::ZERO.into(),
@@ -281,10 +288,11 @@ impl DraftContent {
     }
 
     /// Stores `data`, which is not empty, in the spool.
-    pub(crate) fn write_at(&mut self, offset: u64, data: &[u8]) -> io::Result<()> {
+    pub(crate) fn write_at(&mut self, offset: u64, data: &Bytes) -> io::Result<()> {
         let range = offset..offset + data.len() as u64;
         self.record_change(range.clone());
         self.spool.write_at(offset, data)?;
+        self.shared.file.get_or_init(|| self.spool.get_file().expect("the write has created it"));
         self.shared.ranges.lock().insert(range);
         Ok(())
     }

@@ -3,6 +3,8 @@
 //! Each read is checked against checksums in memory. Linux reports a failed writeback only to `fsync`,
 //! and afterwards returns whatever the disk has.
 
+mod file;
+
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
@@ -11,8 +13,10 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use rangemap::RangeSet;
 
+pub(crate) use self::file::SpoolFile;
 use crate::queue::description::{ContentLayout, DraftDescription};
 use crate::queue::record::Part;
 use crate::ranges::{intersect_ranges, locate_range};
@@ -25,6 +29,11 @@ pub(crate) const RANGE_OVERHEAD_BYTES: u64 = 4096;
 /// The size of the blocks that have a checksum. A write to a part of one reads the rest.
 const CHECKED_BLOCK_BYTES: u64 = 16 << 10;
 
+/// A write of this length takes longer than its handover to another thread. Only a spool that has the
+/// second length defers one.
+const MIN_DEFERRED_BYTES: usize = 96 << 10;
+const MIN_DEFERRING_BYTES: u64 = 8 << 20;
+
 /// Upper bounds on the parts of a commit record: all but the layout, one range, and one checksum.
 const RECORD_HEADER_BYTES: usize = 6 << 10;
 const RECORD_RANGE_BYTES: usize = 20;
@@ -36,7 +45,7 @@ pub(crate) struct Spool {
     /// Its files are removed with the spool, unless it is queued.
     pub record: Arc<DraftRecord>,
     /// Created by the first write.
-    file: Option<Arc<File>>,
+    file: Option<Arc<SpoolFile>>,
     ranges: RangeSet<u64>,
     /// The CRC-32 of each block that overlaps `ranges`, by its offset. Bytes outside them count as zeros.
     /// A spool that was opened from a checkpoint has none.
@@ -87,7 +96,7 @@ impl Spool {
 
     /// Makes `ranges` of `file` the bytes of this empty spool.
     pub(crate) fn set_file(&mut self, file: File, ranges: &[Range<u64>]) {
-        (self.file, self.ranges) = (Some(file.into()), ranges.iter().cloned().collect());
+        (self.file, self.ranges) = (Some(Arc::new(file.into())), ranges.iter().cloned().collect());
         self.stored_bytes = self.ranges.iter().map(|range| range.end - range.start).sum();
         self.charged_bytes = self.stored_bytes;
         self.directory.add_charge(self.charged_bytes);
@@ -104,7 +113,7 @@ impl Spool {
     }
 
     /// Returns the sparse file, once a write has created it.
-    pub(crate) fn get_file(&self) -> Option<Arc<File>> {
+    pub(crate) fn get_file(&self) -> Option<Arc<SpoolFile>> {
         self.file.clone()
     }
 
@@ -114,7 +123,7 @@ impl Spool {
 
     /// Stores `data`, which is not empty, at `offset`. At the size limit it fails with `ENOSPC` and
     /// changes nothing.
-    pub(crate) fn write_at(&mut self, offset: u64, data: &[u8]) -> io::Result<()> {
+    pub(crate) fn write_at(&mut self, offset: u64, data: &Bytes) -> io::Result<()> {
         let range = offset..offset + data.len() as u64;
         let gaps = self.list_gaps(range.clone());
         let added_bytes = gaps.iter().map(|gap| gap.end - gap.start).sum::<u64>();
@@ -136,7 +145,7 @@ impl Spool {
         }
         let file = match &self.file {
             Some(file) => file,
-            None => self.file.insert(self.create_file()?.into()),
+            None => self.file.insert(Arc::new(self.create_file()?.into())),
         };
         let record_bytes = RECORD_HEADER_BYTES
             + range_count * RECORD_RANGE_BYTES
@@ -149,10 +158,18 @@ impl Spool {
             }
             self.reserved_bytes = record_bytes.next_power_of_two();
         }
-        // The gaps come first, so that a full disk leaves the stored bytes and their checksums intact.
-        let stored = self.ranges.overlapping(&range).map(|it| intersect_ranges(it, &range));
-        for part in gaps.into_iter().chain(stored) {
-            file.write_all_at(&data[locate_range(&part, offset)], part.start)?;
+        let is_extension = self.ranges.last().is_some_and(|last| last.end == offset);
+        if is_extension
+            && data.len() >= MIN_DEFERRED_BYTES
+            && self.stored_bytes >= MIN_DEFERRING_BYTES
+        {
+            file.defer_write(data.clone(), offset)?;
+        } else {
+            // The gaps come first, so that a full disk leaves the stored bytes and their checksums intact.
+            let stored = self.ranges.overlapping(&range).map(|it| intersect_ranges(it, &range));
+            for part in gaps.into_iter().chain(stored) {
+                file.write_all_at(&data[locate_range(&part, offset)], part.start)?;
+            }
         }
         self.checksums.extend(checksums);
         self.stored_bytes += added_bytes;
@@ -216,7 +233,7 @@ impl Spool {
                 // It would describe the next bytes as those that are removed here.
                 self.record.remove_checkpoint()?;
             }
-            self.file.as_ref().map_or(Ok(()), |file| file.set_len(length))?;
+            self.file.as_ref().map_or(Ok(()), |file| file.truncate(length))?;
             self.ranges.remove(length..u64::MAX);
             self.checksums.split_off(&block_start);
             self.checksums.extend(last_checksum);
@@ -236,7 +253,7 @@ impl Spool {
         let Some(file) = self.file.as_ref().filter(|_| self.stored_bytes > 0) else {
             return Ok(None);
         };
-        let mut valid_ranges = self.ranges.clone();
+        let (file, mut valid_ranges) = (file.end_writes(), self.ranges.clone());
         valid_ranges.remove(file.metadata()?.len()..u64::MAX);
         for &offset in self.checksums.keys().filter(|&&offset| self.read_block(offset).is_err()) {
             valid_ranges.remove(offset..offset + CHECKED_BLOCK_BYTES);
@@ -302,39 +319,42 @@ mod tests {
         let path = tempfile::tempdir().unwrap();
         let directory = open_directory(&path, 100_000);
         let mut first = Spool::new(directory.clone());
-        first.write_at(1 << 30, &[1; 60_000]).unwrap();
-        first.write_at(1 << 30, &[2; 60_000]).unwrap();
-        let error = Spool::new(directory.clone()).write_at(0, &[3; 60_000]).unwrap_err();
+        first.write_at(1 << 30, &vec![1; 60_000].into()).unwrap();
+        first.write_at(1 << 30, &vec![2; 60_000].into()).unwrap();
+        let error = Spool::new(directory.clone()).write_at(0, &vec![3; 60_000].into()).unwrap_err();
         assert_eq!(error.kind(), io::ErrorKind::StorageFull);
         drop(first);
-        Spool::new(directory).write_at(0, &[3; 60_000]).unwrap();
+        Spool::new(directory).write_at(0, &vec![3; 60_000].into()).unwrap();
     }
 
     #[test]
     fn recovery_file_counts_against_the_limit_until_it_is_removed() {
         let path = tempfile::tempdir().unwrap();
         let mut spool = Spool::new(open_directory(&path, 100_000));
-        spool.write_at(0, &[1; 60_000]).unwrap();
+        spool.write_at(0, &vec![1; 60_000].into()).unwrap();
         let recovery_path = save_for_recovery(spool, 60_000);
         assert_eq!(std::fs::read(&recovery_path).unwrap(), [1; 60_000]);
 
         let directory = open_directory(&path, 100_000);
         let mut spool = Spool::new(directory.clone());
-        assert_eq!(spool.write_at(0, &[2; 60_000]).unwrap_err().kind(), io::ErrorKind::StorageFull);
+        assert_eq!(
+            spool.write_at(0, &vec![2; 60_000].into()).unwrap_err().kind(),
+            io::ErrorKind::StorageFull
+        );
         std::fs::remove_file(recovery_path).unwrap();
         directory.recovery.measure_usage();
-        spool.write_at(0, &[2; 60_000]).unwrap();
+        spool.write_at(0, &vec![2; 60_000].into()).unwrap();
     }
 
     #[test]
     fn bytes_that_the_disk_has_lost_are_neither_read_nor_listed_as_recovered() {
         let path = tempfile::tempdir().unwrap();
         let mut spool = Spool::new(open_directory(&path, u64::MAX));
-        spool.write_at(10, &[1; 40_000]).unwrap();
+        spool.write_at(10, &vec![1; 40_000].into()).unwrap();
         spool.file.as_ref().unwrap().write_all_at(&[0], 20_000).unwrap();
         spool.read_at(0, &mut [0; 10_000]).unwrap();
         assert!(spool.read_at(0, &mut [0; 40_000]).is_err());
-        assert!(spool.write_at(20_001, &[2]).is_err());
+        assert!(spool.write_at(20_001, &vec![2].into()).is_err());
         assert!(spool.truncate(20_001).is_err());
         let recovery_path = save_for_recovery(spool, 40_010);
         let ranges = std::fs::read_to_string(recovery_path.with_added_extension("ranges"));
@@ -352,7 +372,7 @@ mod tests {
                     spool.truncate(offset as u64).unwrap();
                     model[offset..].fill(None);
                 } else {
-                    spool.write_at(offset as u64, &vec![value; length]).unwrap();
+                    spool.write_at(offset as u64, &vec![value; length].into()).unwrap();
                     model[offset..offset + length].fill(Some(value));
                 }
             }

@@ -27,6 +27,7 @@ use heronfs_proto::{BootTime, FeatureLevel};
 pub use self::cache::PrivateCache;
 pub use self::file::File;
 use self::read_ahead::Prefetch;
+pub use self::run_stream::preload::Preload;
 pub use self::stream::{ReadStream, has_same_content};
 use crate::error::expect_reply;
 use crate::{Client, ClientConfig, Result, Sharing};

@@ -60,6 +60,10 @@ pub(super) struct ReadAhead {
 }
 
 impl ReadAhead {
+    pub fn get_latest_run(&self) -> Option<Arc<RunStream>> {
+        self.runs.front().cloned()
+    }
+
     /// Records a read of `range`, which is in the file and not empty. Returns it if a stream serves it.
     /// The caller may have skipped the `cached_bytes` before it.
     pub fn record_read(
@@ -71,6 +75,8 @@ impl ReadAhead {
         let (size, mut window) = (version.entry.size, Window::default());
         let start =
             self.pattern.find_scan_start(&range, cached_bytes, || estimate_seek_bytes(version));
+        let start =
+            self.runs.iter().find_map(|it| it.find_skipped_start(range.start)).unwrap_or(start);
         let scan_window = self.scan.record_read(start..range.end, size, BootTime::now());
         match self.pattern.record_read(start..range.end) {
             Some(Prediction::Run(predicted)) if predicted.start < size => {

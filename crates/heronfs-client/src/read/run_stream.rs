@@ -3,6 +3,8 @@
 //! A task keeps a little more than the reads have asked for, so that they need neither a thread switch nor
 //! the lock of the scheduler. The rest of the read-ahead stays in the exchange, or in the host's cache.
 
+pub(super) mod preload;
+
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
@@ -15,6 +17,7 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
+use self::preload::{PRELOAD_BUFFER_BYTES, PreloadState};
 use super::ReadStream;
 use super::access_pattern::MAX_GAP_BYTES;
 use super::file::PinnedVersion;
@@ -34,10 +37,6 @@ const IDLE_STREAM_TIMEOUT: Duration = Duration::from_secs(3);
 const IDLE_SPECULATION_TIMEOUT: Duration = Duration::from_millis(40);
 
 static OPEN_STREAM_COUNT: AtomicU64 = AtomicU64::new(0);
-
-fn get_buffer_limit() -> u64 {
-    MAX_BUFFERED_BYTES.min(TOTAL_BUFFERED_BYTES / OPEN_STREAM_COUNT.load(Ordering::Relaxed).max(1))
-}
 
 /// Counts an open stream until it is dropped.
 struct StreamCountGuard;
@@ -67,26 +66,27 @@ pub(super) struct Window {
 #[derive(Default)]
 struct Buffer {
     range: Range<u64>,
-    pieces: VecDeque<Bytes>,
+    /// Each with its offset.
+    pieces: VecDeque<(u64, Bytes)>,
 }
 
 impl Buffer {
     fn get_pieces(&self, range: &Range<u64>) -> Option<Vec<Bytes>> {
-        let mut skipped_bytes = range.start.checked_sub(self.range.start)? as usize;
-        let mut missing_bytes = (range.end - range.start) as usize;
-        let mut pieces = Vec::new();
-        for piece in &self.pieces {
-            let start = skipped_bytes.min(piece.len());
-            let length = missing_bytes.min(piece.len() - start);
-            pieces.extend((length > 0).then(|| piece.slice(start..start + length)));
-            (skipped_bytes, missing_bytes) = (skipped_bytes - start, missing_bytes - length);
+        if range.start < self.range.start || range.end > self.range.end {
+            return None;
         }
-        (missing_bytes == 0).then_some(pieces)
+        let first_index = self.pieces.partition_point(|(start, _)| *start <= range.start);
+        let pieces = self.pieces.range(first_index.saturating_sub(1)..);
+        let slice_piece = |(start, piece): &(u64, Bytes)| {
+            let end = piece.len().min((range.end - start) as usize);
+            piece.slice(range.start.saturating_sub(*start) as usize..end)
+        };
+        Some(pieces.take_while(|(start, _)| *start < range.end).map(slice_piece).collect())
     }
 
     fn remove_pieces_before(&mut self, offset: u64) {
-        while let Some(piece) =
-            self.pieces.pop_front_if(|piece| self.range.start + piece.len() as u64 <= offset)
+        while let Some((_, piece)) =
+            self.pieces.pop_front_if(|(start, piece)| *start + piece.len() as u64 <= offset)
         {
             self.range.start += piece.len() as u64;
         }
@@ -108,11 +108,18 @@ struct State {
     pending_starts: Vec<u64>,
     /// The number of failed streams, and the last error.
     failure: (u64, Option<Error>),
+    preload: PreloadState,
 }
 
 impl State {
     fn get_window_end(&self) -> u64 {
         self.window.end.max(if self.has_paused { 0 } else { self.window.speculative_end })
+    }
+
+    fn get_buffer_limit(&self) -> u64 {
+        let max_bytes =
+            if self.preload.is_reader_fast { PRELOAD_BUFFER_BYTES } else { MAX_BUFFERED_BYTES };
+        max_bytes.min(TOTAL_BUFFERED_BYTES / OPEN_STREAM_COUNT.load(Ordering::Relaxed).max(1))
     }
 
     fn get_idle_timeout(&self) -> Duration {
@@ -121,28 +128,33 @@ impl State {
     }
 
     fn needs_bytes(&self) -> bool {
-        self.buffer.range.end < self.get_window_end().min(self.read_end + get_buffer_limit())
+        self.buffer.range.end < self.get_window_end().min(self.read_end + self.get_buffer_limit())
     }
 
     /// Frees the bytes well before `offset` and before each unfinished read.
     fn remove_passed_pieces(&mut self, offset: u64) {
         // The kernel's concurrent reads can arrive out of order.
         let offset = self.pending_starts.iter().copied().fold(offset, u64::min);
-        let kept_bytes = MAX_GAP_BYTES.min(get_buffer_limit());
+        let kept_bytes = MAX_GAP_BYTES.min(self.get_buffer_limit());
         self.buffer.remove_pieces_before(offset.saturating_sub(kept_bytes));
     }
 
     /// A scan that skips cached bytes can be far ahead of the stream, and does not need those.
     fn append_batch(&mut self, batch: Vec<Bytes>) {
-        self.buffer.range.end += batch.iter().map(|it| it.len() as u64).sum::<u64>();
-        self.buffer.pieces.extend(batch);
-        self.remove_passed_pieces(self.read_end.saturating_sub(get_buffer_limit()));
+        for piece in batch {
+            let start = self.buffer.range.end;
+            self.buffer.range.end += piece.len() as u64;
+            self.buffer.pieces.push_back((start, piece));
+        }
+        self.remove_passed_pieces(self.read_end.saturating_sub(self.get_buffer_limit()));
     }
 }
 
 /// Dropping it, and its last [`RunRead`], stops the fetch.
 pub(super) struct RunStream {
     state: watch::Sender<State>,
+    /// Of the file.
+    size: u64,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -150,7 +162,7 @@ impl RunStream {
     pub fn start(version: &Arc<PinnedVersion>) -> Arc<Self> {
         let state = watch::Sender::default();
         let task = tokio::spawn(run_streams(version.clone(), state.clone()));
-        Arc::new(Self { state, _task: AbortOnDropHandle::new(task) })
+        Arc::new(Self { state, size: version.entry.size, _task: AbortOnDropHandle::new(task) })
     }
 
     /// Returns whether the bytes at `offset` are buffered, or follow the furthest read closely.
@@ -161,6 +173,12 @@ impl RunStream {
             false => state.read_end.saturating_sub(MAX_GAP_BYTES),
         };
         (start..=state.read_end + MAX_GAP_BYTES).contains(&offset)
+    }
+
+    /// Returns the end of the furthest read, if a preload has covered the bytes from there to `offset`.
+    pub fn find_skipped_start(&self, offset: u64) -> Option<u64> {
+        let state = self.state.borrow();
+        (state.read_end..=state.preload.end).contains(&offset).then_some(state.read_end)
     }
 
     /// Starts the read of `range`, and extends the read-ahead to `window`. The stream is new, or
@@ -182,7 +200,9 @@ impl RunStream {
             state.pending_starts.push(range.start);
             failure_count = state.failure.0;
             // The task is woken for a whole batch, unless the read waits for it.
-            let is_low = state.buffer.range.end < state.read_end + get_buffer_limit() / 2;
+            let limit = state.get_buffer_limit();
+            let is_low =
+                state.buffer.range.end + limit.min(MAX_BUFFERED_BYTES) / 2 < state.read_end + limit;
             !was_open || is_grown || (is_low && state.needs_bytes())
         });
         RunRead { run: self.clone(), range, failure_count }

@@ -1,6 +1,5 @@
 //! A caller's own copy of the content of an upload, from which the upload reads its backlog.
 
-use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -16,7 +15,7 @@ use super::chunk_buffer::ChunkBuffer;
 /// a second copy in temporary files; see [`crate::Upload::with_backing_file`]. Clones share their state.
 #[derive(Clone)]
 pub struct BackingFile {
-    file: Arc<File>,
+    file: Arc<dyn FileExt + Send + Sync>,
     state: Arc<Mutex<BackingState>>,
 }
 
@@ -38,7 +37,7 @@ pub(super) struct BackedChunk {
 
 impl BackingFile {
     /// Wraps `file`, which so far has none of the content. A hole, or its end, reads as zeros.
-    pub fn new(file: Arc<File>) -> Self {
+    pub fn new(file: Arc<dyn FileExt + Send + Sync>) -> Self {
         Self { file, state: Arc::default() }
     }
 

@@ -139,6 +139,31 @@ impl InodeState {
         Ok(true)
     }
 
+    /// Returns whether the pages of `version` may be loaded before `handle_id` asks for them: the content
+    /// is that version, and no handle can change it or has seen another.
+    pub(crate) fn can_preload(&self, handle_id: u64, version: VersionId) -> bool {
+        let is_plain = |it: &Handle| !it.is_writer() && !it.refuses_reads();
+        self.entry.version == version
+            && self.draft.is_none()
+            && !self.kernel_cache.has_pending_update()
+            && self.handles.contains_key(&handle_id)
+            && self.handles.values().all(is_plain)
+    }
+
+    /// Precedes the reply to a loader with the bytes of `version` in `range`, which are valid until `expiry`.
+    pub(crate) fn serve_preloaded_pages(
+        &mut self,
+        (handle_id, version): (u64, VersionId),
+        range: &Range<u64>,
+        thread_id: u32,
+        expiry: BootTime,
+    ) -> Result<()> {
+        let is_served = self.can_preload(handle_id, version)
+            && self.start_page_read(handle_id, range, thread_id)?.is_none()
+            && self.finish_page_read(range, (&[], range.end), expiry)?;
+        if is_served { Ok(()) } else { Err(Errno::EAGAIN) }
+    }
+
     /// Precedes a copy from `handle_id` that shares the chunks of `version`.
     pub(crate) fn start_shared_copy(&mut self, handle_id: u64, version: VersionId) -> Result<()> {
         self.get_reading_handle(handle_id)?;

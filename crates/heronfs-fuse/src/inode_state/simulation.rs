@@ -312,6 +312,24 @@ impl World {
         Ok(Some(value))
     }
 
+    /// Loads a whole page of `version` for `handle_id`, as a loader does. Returns whether it was served.
+    fn preload_page(&mut self, handle_id: u64, version: VersionId) -> Result<bool> {
+        let (page, content) =
+            (self.random.random_range(0..3), &self.versions[version.0 as usize - 1].1);
+        let cells = page * PAGE_CELLS..(page + 1) * PAGE_CELLS;
+        let is_missing = cells.start < self.kernel_length && !self.pages.contains_key(&page);
+        let Some(values) = content.get(cells.clone()).filter(|_| is_missing) else {
+            return Ok(false);
+        };
+        let (values, range) = (values.try_into().unwrap(), convert_to_bytes(cells));
+        let expiry = self.validate_version()?;
+        self.run_step(|state| {
+            state.serve_preloaded_pages((handle_id, version), &range, 9, expiry)
+        })?;
+        self.pages.insert(page, (values, false));
+        Ok(true)
+    }
+
     fn read_cell(&mut self, handle_id: u64, index: usize) -> Result<()> {
         if self.attribute_expiry <= self.now {
             self.validate_version()?;
@@ -556,6 +574,27 @@ impl World {
         }
         Ok(())
     }
+}
+
+#[test]
+fn preloads_that_outlast_their_version_or_their_handle_break_no_guarantee() {
+    let count_preloads = |seed| {
+        let (mut world, mut preload) = (World::new(seed), None);
+        let run_step = |_: &usize| {
+            let _ = world.run_random_call();
+            let handle_id = world.random.random_range(1..=12);
+            if world.state.find_handle(handle_id).is_some_and(Handle::is_readable) {
+                preload = Some((handle_id, world.state.entry.version));
+            }
+            preload.is_some_and(|(id, version)| world.preload_page(id, version) == Ok(true))
+        };
+        (0..STEP_COUNT).filter(run_step).count()
+    };
+    let run_seed = |seed| {
+        std::panic::catch_unwind(|| count_preloads(seed)).unwrap_or_else(|_| panic!("seed {seed}"))
+    };
+    let preload_count: usize = (0..SEED_COUNT / 2).map(run_seed).sum();
+    assert!(preload_count > 1000, "only {preload_count} pages were preloaded");
 }
 
 #[test]

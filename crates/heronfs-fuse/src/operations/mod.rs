@@ -16,6 +16,7 @@ mod open;
 mod page_cache;
 mod permissions;
 mod polling;
+mod preload;
 mod queueing;
 mod read;
 mod unreported_failures;

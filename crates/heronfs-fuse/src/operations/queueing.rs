@@ -161,6 +161,7 @@ impl FileSystem {
         if changed_at >= *checkpointed_at {
             let description = self.describe_draft(inode, |length| layout.get_layout(length));
             if !description.layout.ranges.is_empty() {
+                layout.flush_write()?;
                 record.write_checkpoint(&description.encode())?;
             }
             *checkpointed_at = started_at;
@@ -227,8 +228,12 @@ impl FileSystem {
         let locks = self.list_draft_locks(inode);
         let mut description = self.describe_draft(inode, |length| content.get_final_layout(length));
         description.needs_lock = !locks.is_empty();
-        let write_record =
-            || content.get_record().start_commit(description.encode(), description.is_append());
+        let write_record = || {
+            // After a failure the commit reads those bytes from memory, and a later mount finds wrong checksums.
+            let flush_result = content.shared.flush_write();
+            let record = content.get_record();
+            record.start_commit(description.encode(), description.is_append()).and(flush_result)
+        };
         if let Err(error) = self.session_threads.run_blocking_call(write_record).await {
             tracing::warn!(path = description.display_path, %error, "cannot record a commit");
         }

@@ -84,7 +84,7 @@ impl FileSystem {
             let source = inode.lock_state().find_page_source(handle_id)?;
             let pieces = match (source, &file) {
                 (PageSource::Version(version), Some(file)) if version == file.entry().version => {
-                    read_version(inode, handle_id, file, &range).await?
+                    self.read_version(inode, handle_id, file, &range).await?
                 }
                 _ => Box::pin(read_draft(inode, handle_id, file.as_ref(), &range)).await?,
             };
@@ -129,22 +129,27 @@ impl FileSystem {
         }
         if get_truncation().is_some_and(may_be_undone) { Err(Errno::ESTALE) } else { Ok(()) }
     }
-}
 
-async fn read_version(
-    inode: &Inode,
-    handle_id: u64,
-    file: &File,
-    range: &Range<u64>,
-) -> Result<Option<Vec<Bytes>>> {
-    let reader = inode.lock_state().select_reader(handle_id, Some(file)).ok_or(Errno::EBADF)?;
-    let served_bytes = inode.lock_state().kernel_cache().count_served_bytes_before(range.start);
-    match reader.read_missing_pieces(range.clone(), served_bytes).await {
-        Err(Error::Stale { .. }) => {
-            inode.lock_state().select_reader(handle_id, None);
-            Ok(None)
+    async fn read_version(
+        &self,
+        inode: &Arc<Inode>,
+        handle_id: u64,
+        file: &File,
+        range: &Range<u64>,
+    ) -> Result<Option<Vec<Bytes>>> {
+        let reader = inode.lock_state().select_reader(handle_id, Some(file)).ok_or(Errno::EBADF)?;
+        let served_bytes = inode.lock_state().kernel_cache().count_served_bytes_before(range.start);
+        match reader.read_missing_pieces(range.clone(), served_bytes).await {
+            Err(Error::Stale { .. }) => {
+                inode.lock_state().select_reader(handle_id, None);
+                Ok(None)
+            }
+            Err(error) => Err(translate_error(error)),
+            Ok(pieces) => {
+                self.start_preload(inode, handle_id, &reader);
+                Ok(Some(pieces))
+            }
         }
-        result => result.map(Some).map_err(translate_error),
     }
 }
 

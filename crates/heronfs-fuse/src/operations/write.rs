@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use fuser::Errno;
 use heronfs_client::Error;
 use heronfs_proto::MAX_CHUNKS_PER_BLOB;
@@ -35,7 +36,7 @@ impl FileSystem {
         self: &Arc<Self>,
         Descriptor { inode_number, handle_id }: Descriptor,
         offset: u64,
-        data: &[u8],
+        data: &Bytes,
         origin: WriteOrigin,
     ) -> Result<Written> {
         let range = offset..offset.saturating_add(data.len() as u64);
@@ -79,7 +80,7 @@ impl FileSystem {
         self: &Arc<Self>,
         inode: &Arc<Inode>,
         write: &Write,
-        data: &[u8],
+        data: &Bytes,
     ) -> Result<()> {
         let caller = write.get_caller();
         if write.is_append() {
@@ -97,8 +98,8 @@ impl FileSystem {
             Box::pin(self.wait_for_exited_processes_in_write(inode)).await;
         }
         let select_bytes = |range: &Range<u64>| match write.is_append() {
-            true => data,
-            false => &data[locate_range(range, write.range.start)],
+            true => data.clone(),
+            false => data.slice(locate_range(range, write.range.start)),
         };
         let mut can_free_spool = true;
         let (mut locked, ranges, needs_space) = loop {
@@ -113,7 +114,7 @@ impl FileSystem {
             let write_ranges = || {
                 ranges
                     .iter()
-                    .try_for_each(|range| content.write_at(range.start, select_bytes(range)))?;
+                    .try_for_each(|range| content.write_at(range.start, &select_bytes(range)))?;
                 Ok(write.get_append_caller().is_some() && self.is_spool_exhausted())
             };
             match self.session_threads.run_blocking_call(write_ranges).await {
@@ -138,7 +139,7 @@ impl FileSystem {
             return Err(self.fail_write(&mut locked, error).await);
         }
         for range in ranges.iter().filter(|_| is_streamed) {
-            if let Err(error) = content.stream_write(range.start, select_bytes(range)).await {
+            if let Err(error) = content.stream_write(range.start, &select_bytes(range)).await {
                 return Err(self.fail_write(&mut locked, error).await);
             }
         }

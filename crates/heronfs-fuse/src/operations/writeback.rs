@@ -18,6 +18,7 @@ use futures::future::join_all;
 use tokio::sync::oneshot;
 
 use super::kernel_probe::PROBE_INODE;
+use super::preload::PagePreload;
 use super::{Descriptor, FileSystem, RequestedName};
 use crate::errno::Result;
 use crate::inode::Inode;
@@ -42,8 +43,17 @@ struct Writeback {
     thread_id: Option<u32>,
     /// Dropped at the release, which the kernel queues behind the pages.
     _release: oneshot::Sender<()>,
-    /// Present until the watchdog's truncation arrives, if it makes one.
-    lock_sender: Option<oneshot::Sender<KernelInodeLock>>,
+    purpose: Purpose,
+}
+
+/// The requests that the watchdog sends through its descriptor.
+#[derive(Default)]
+pub(super) enum Purpose {
+    #[default]
+    Other,
+    /// Until its truncation arrives.
+    Lock(oneshot::Sender<KernelInodeLock>),
+    Preload(Arc<PagePreload>),
 }
 
 /// The kernel's lock of an inode, which the watchdog holds in an `ftruncate` until this is dropped.
@@ -119,12 +129,12 @@ impl FileSystem {
         &self,
         handle_id: Option<u64>,
     ) -> Option<Result<InodeAttributes>> {
-        let (inode, lock_sender) = {
+        let (inode, purpose) = {
             let mut writebacks = self.writebacks.lock();
             let writeback = writebacks.0.get_mut(&handle_id?)?;
-            (writeback.inode.clone(), writeback.lock_sender.take())
+            (writeback.inode.clone(), std::mem::take(&mut writeback.purpose))
         };
-        let Some(lock_sender) = lock_sender else { return Some(Err(Errno::EIO)) };
+        let Purpose::Lock(lock_sender) = purpose else { return Some(Err(Errno::EIO)) };
         let (lock, truncation) = oneshot::channel();
         let _ = lock_sender.send(KernelInodeLock(lock));
         let attributes = || self.build_attributes(&inode);
@@ -138,9 +148,27 @@ impl FileSystem {
         lock_sender: Option<oneshot::Sender<KernelInodeLock>>,
         build_task: impl FnOnce(OsString) -> Task,
     ) -> bool {
+        self.run_with_purpose(inode, lock_sender.map_or(Purpose::Other, Purpose::Lock), build_task)
+            .await
+    }
+
+    /// Returns the preload for which the watchdog has opened `handle_id`.
+    pub(crate) fn find_preload(&self, handle_id: u64) -> Option<Arc<PagePreload>> {
+        match &self.writebacks.lock().0.get(&handle_id)?.purpose {
+            Purpose::Preload(preload) => Some(preload.clone()),
+            _ => None,
+        }
+    }
+
+    pub(super) async fn run_with_purpose(
+        &self,
+        inode: &Arc<Inode>,
+        purpose: Purpose,
+        build_task: impl FnOnce(OsString) -> Task,
+    ) -> bool {
         // Ordinary handle IDs count from 1.
         let (id, (_release, release)) = (rand::random::<u64>() | 1 << 63, oneshot::channel());
-        let writeback = Writeback { inode: inode.clone(), thread_id: None, _release, lock_sender };
+        let writeback = Writeback { inode: inode.clone(), thread_id: None, _release, purpose };
         self.writebacks.lock().0.insert(id, writeback);
         let name = id.to_string();
         let path = self.mount_point.join(&*DIRECTORY_NAME).join(&name).into_os_string();

@@ -45,6 +45,8 @@ pub(crate) enum Task {
     TruncateFile { path: OsString },
     /// Succeeds if the kernel's length of the file `path` is `length`.
     CompareLength { path: OsString, length: u64 },
+    /// Makes the kernel load each range that a read of the file `path` returns, until one returns none.
+    LoadPages { path: OsString },
     /// Makes the kernel forget `name` in the directory `parent`, and waits for that directory's lock.
     DropName { parent: u64, name: String },
 }

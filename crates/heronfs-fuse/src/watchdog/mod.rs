@@ -18,6 +18,7 @@ use std::time::Duration;
 
 pub(crate) use message::{Message, Task};
 use parking_lot::Mutex;
+pub(crate) use probes::encode_range;
 pub use process::run_watchdog;
 use rustix::ioctl::{Opcode, Setter, ioctl, opcode};
 use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};

@@ -3,11 +3,16 @@
 //! The daemon cannot make them itself: if it were killed, its thread would wait for its own reply.
 
 use std::fs::File;
+use std::num::NonZero;
+use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::Duration;
 
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxFlags, openat2, statx};
+use rustix::fs::{
+    Advice, AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxFlags, fadvise, openat2, statx,
+};
 use rustix::io::Errno;
 
 use crate::inode_state::ALL_PAGES;
@@ -16,6 +21,8 @@ use crate::inode_state::ALL_PAGES;
 /// any rename between directories runs. Both calls are therefore repeated.
 const MAX_ATTEMPT_COUNT: usize = 50;
 const RETRY_DELAY: Duration = Duration::from_millis(5);
+/// The kernel truncates a longer advice to the read-ahead of a descriptor with `POSIX_FADV_SEQUENTIAL`.
+const ADVICE_BYTES: u64 = 256 << 10;
 
 /// Returns whether the kernel now has the current length of the file `path`.
 pub(super) fn refresh_attributes(path: &Path) -> bool {
@@ -45,6 +52,26 @@ pub(super) fn write_back_pages(path: &Path) -> bool {
                 | libc::SYNC_FILE_RANGE_WAIT_AFTER,
         )
     };
+    true
+}
+
+/// Returns the reply to a read by [`load_pages`].
+pub(crate) fn encode_range(range: Range<u64>) -> Vec<u8> {
+    [range.start, range.end].map(u64::to_ne_bytes).concat()
+}
+
+/// Returns whether `path` could be opened.
+pub(super) fn load_pages(path: &Path) -> bool {
+    let Ok(file) = File::open(path) else { return false };
+    let _ = fadvise(&file, 0, None, Advice::Sequential);
+    let mut reply = [[0; 8]; 2];
+    while file.read_exact_at(reply.as_flattened_mut(), 0).is_ok() {
+        let [start, end] = reply.map(u64::from_ne_bytes);
+        for offset in (start..end).step_by(ADVICE_BYTES as usize) {
+            let length = NonZero::new(ADVICE_BYTES.min(end - offset));
+            let _ = fadvise(&file, offset, length, Advice::WillNeed);
+        }
+    }
     true
 }
 

@@ -16,7 +16,8 @@ use rustix::time::{
 
 use super::invalidation::Invalidator;
 use super::probes::{
-    has_length, look_up_directory, probe_length_change, refresh_attributes, write_back_pages,
+    has_length, load_pages, look_up_directory, probe_length_change, refresh_attributes,
+    write_back_pages,
 };
 use super::{GENERATION_VARIABLE, Message, Task};
 
@@ -116,6 +117,7 @@ fn run_task(invalidator: &Invalidator, task: Task) -> bool {
             File::options().write(true).open(path).and_then(|file| file.set_len(0)).is_ok()
         }
         Task::CompareLength { path, length } => has_length(path.as_ref(), length),
+        Task::LoadPages { path } => load_pages(path.as_ref()),
         Task::DropName { parent, name } => invalidator.drop_name(parent, &name),
     }
 }
