@@ -61,7 +61,7 @@ def test_file_and_pipe_have_the_same_content_and_hash(cluster, volume_directory,
 
 def test_pipe_that_outruns_its_upload_is_striped(cluster):
     def count_chunk_files() -> int:
-        return len(list(cluster.directory.glob("*/chunks/*.*.*")))
+        return len(list(cluster.directory.glob("peers/*/data/chunks/*.*.*")))
 
     content, expected_count = os.urandom(CONTENT_BYTES), count_chunk_files() + 6 * 16
     argv = [BINARY, "put", "-", "/data/fast-pipe"]
