@@ -25,6 +25,9 @@ from local_cluster import TIMEOUT_S, Cluster, wait_until
 LEASE_BOUND_S = 10
 MIB = 1 << 20
 
+# A mount answers from its directory leases for less than this without the index.
+DIRECTORY_LEASE_S = 1
+
 
 @dataclass
 class MountedDirectory:

@@ -153,6 +153,8 @@ def test_timeout_of_a_lookup_does_not_fail_the_next_call(tmp_path, name):
         cluster.start_mount(tmp_path / "mount", "--timeout", "1s"),
     ):
         os.stat(tmp_path / "mount/data")
+        # This recalls the lease that would answer the call.
+        cluster.run("mkdir", "/data/directory")
         with pause_processes(cluster.list_peer_process_ids()):
             for _ in range(2):
                 started_at = time.monotonic()

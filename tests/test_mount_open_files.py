@@ -12,6 +12,7 @@ import pytest
 
 from local_cluster import pause_processes, start_cluster, wait_until
 from mount_helpers import (
+    DIRECTORY_LEASE_S,
     LEASE_BOUND_S,
     MIB,
     expect_errno,
@@ -132,6 +133,7 @@ def test_lookup_after_an_outage_does_not_repeat_its_error(tmp_path):
         volume = os.open(tmp_path / "mount/data", os.O_RDONLY)
         os.stat("file", dir_fd=volume)
         with pause_processes(cluster.list_peer_process_ids()), expect_errno(errno.EIO):
+            time.sleep(DIRECTORY_LEASE_S)
             os.stat("file", dir_fd=volume)
         wait_until(
             lambda: pool.submit(os.access, "file", os.F_OK, dir_fd=volume).result(), "the index"

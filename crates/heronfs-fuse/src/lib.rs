@@ -99,6 +99,7 @@ pub async fn serve_mount(
     let owner = Owner::from_client(&client);
     let spool_directory =
         SpoolDirectory::open(&options.spool_directory, spool_limit_bytes, owner, &absolute_path)?;
+    client.enable_directory_leases();
     let file_system = FileSystem::new(client, absolute_path.clone(), spool_directory, watchdog);
     let poller = Arc::new(BusyPoller::default());
     let dispatcher = Dispatcher::new(file_system.clone(), poller.clone());

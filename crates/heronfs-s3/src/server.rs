@@ -100,6 +100,7 @@ pub struct Server {
 impl Server {
     /// Builds an endpoint for `accounts`. With `tls_config` it serves HTTPS only.
     pub fn new(accounts: Vec<Account>, tls_config: Option<ServerConfig>) -> Self {
+        accounts.iter().for_each(|account| account.client.enable_directory_leases());
         let gateway = Gateway::new(accounts);
         let mut config = S3Config::default();
         config.xml_max_body_size = MAX_XML_BYTES;

@@ -141,7 +141,8 @@ impl Simulation {
         else {
             return;
         };
-        let blob_id = content.blobs[0].chunk_hashes.blob_id;
+        let Some(blob) = content.blobs.first() else { return };
+        let blob_id = blob.chunk_hashes.blob_id;
         let since = self.now.saturating_sub(CONFIRMATION_LIFETIME);
         if *self.confirmation_times.entry(blob_id).or_insert(since) < since {
             return;

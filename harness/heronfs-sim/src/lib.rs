@@ -21,6 +21,7 @@ mod history;
 mod host;
 mod invariants;
 mod large_peers;
+mod lease_run;
 mod lost_log_run;
 mod network;
 mod peer;
@@ -31,10 +32,11 @@ mod simulation;
 mod timeouts;
 
 pub use byzantine::Forgery;
-pub use client::{CachedFile, ClientIo, FileVersion, OperationHandle};
+pub use client::{CachedFile, ClientIo, FileVersion, OperationHandle, SharedLeases};
 pub use config::{NetworkConditions, PeerRole, PeerSettings, SimulationConfig};
 pub use disk::Backup;
 pub use host::HostId;
+pub use lease_run::run_lease_seed;
 pub use lost_log_run::run_lost_log_seed;
 pub use peer::RetirementStart;
 pub use random_run::{

@@ -5,6 +5,7 @@ mod cache;
 mod edits;
 mod files;
 mod io;
+mod leases;
 mod read;
 mod upload;
 mod volumes;
@@ -27,6 +28,7 @@ pub use cache::CachedFile;
 pub use files::FileVersion;
 pub use io::ClientIo;
 use io::{Command, Mailbox};
+pub use leases::SharedLeases;
 
 /// [`Simulation::wait_for_operation`] panics after this long.
 const MAX_OPERATION_DURATION: Duration = Duration::from_secs(3600);

@@ -9,6 +9,7 @@ mod hosts;
 mod index;
 mod large_peers;
 mod last_copies;
+mod leases;
 mod lost_logs;
 mod random_runs;
 mod reads;

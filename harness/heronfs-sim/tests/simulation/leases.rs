@@ -1,0 +1,130 @@
+//! Directory leases: a sample of random runs, and how long a holder can delay a writer.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use heronfs_proto::ClusterParameters;
+use heronfs_proto::index::{Attributes, Mutation};
+use heronfs_sim::{HostId, SharedLeases, Simulation, run_lease_seed};
+
+use crate::fixture::{Cluster, SECOND, build_path, get_group};
+
+/// A write without a wait for leases, on the simulator's disks and links.
+const MAX_WRITE_DURATION: Duration = Duration::from_millis(40);
+
+/// A client that looks up `directory/file` every 50 ms.
+struct Reader {
+    host_id: HostId,
+    leases: SharedLeases,
+    /// Whether its last lookup was answered from a lease.
+    has_lease: Rc<Cell<bool>>,
+}
+
+fn start_reader(cluster: &mut Cluster) -> Reader {
+    let (host_id, path) = (cluster.add_client(), build_path("directory/file"));
+    let holder_id = rand::RngExt::random(cluster.random());
+    let leases =
+        SharedLeases::new(path.volume.clone(), holder_id, ClusterParameters::default().chunk_size);
+    let reader = Reader { host_id, leases: leases.clone(), has_lease: Rc::default() };
+    let (watched, has_lease) = (leases.clone(), reader.has_lease.clone());
+    cluster.start_operation(host_id, async move |io| {
+        watched.watch_recalls(io, &Cell::new(false)).await
+    });
+    cluster.start_operation(host_id, async move |io| {
+        loop {
+            if !leases.is_idle.get() {
+                let answer =
+                    leases.search_leases(&io, |it, now| it.find_child(now, &path.path)).await;
+                has_lease.set(answer.is_some());
+            }
+            io.sleep(SECOND / 20).await;
+        }
+    });
+    reader
+}
+
+fn start_cluster(seed: u64, reader_count: usize) -> (Cluster, Vec<Reader>) {
+    let mut cluster = Cluster::start(seed, 9);
+    for name in ["directory/first", "other/first"] {
+        measure_write(&mut cluster, name);
+    }
+    let readers = Vec::from_iter((0..reader_count).map(|_| start_reader(&mut cluster)));
+    cluster.wait_until(10 * SECOND, |_| readers.iter().all(|reader| reader.has_lease.get()));
+    cluster.advance_time(SECOND);
+    (cluster, readers)
+}
+
+fn measure_write(cluster: &mut Cluster, name: &str) -> Duration {
+    let (path, client, start) = (build_path(name), cluster.client, cluster.now());
+    let (destination, attributes) = (path.path.into(), Attributes::default());
+    let mutation = Mutation::CreateDirectory { destination, attributes };
+    cluster.run_operation(client, async move |io| io.mutate(&path.volume, mutation).await).unwrap();
+    cluster.now() - start
+}
+
+fn measure_median_write(cluster: &mut Cluster) -> Duration {
+    let names = (0..101).map(|index| format!("directory/{index}"));
+    let mut durations = Vec::from_iter(names.map(|name| measure_write(cluster, &name)));
+    *durations.select_nth_unstable(50).1
+}
+
+#[test]
+fn answers_from_leases_are_linearizable_in_random_runs() {
+    for seed in 0..4 {
+        assert!(run_lease_seed(seed).answered_operation_count > 100, "seed {seed}");
+    }
+}
+
+#[test]
+fn dead_holders_delay_one_write_of_their_directory_by_under_a_second() {
+    let faults = [Simulation::pause_host, Simulation::suspend_host];
+    for (seed, fault) in (1..).zip(faults) {
+        let (mut cluster, readers) = start_cluster(seed, 3);
+        readers.iter().for_each(|reader| fault(&mut cluster, reader.host_id));
+        assert!(measure_write(&mut cluster, "other/second") < MAX_WRITE_DURATION);
+        let delay = measure_write(&mut cluster, "directory/second");
+        assert!((SECOND / 2..SECOND).contains(&delay), "{delay:?}");
+        assert!(measure_write(&mut cluster, "third") < MAX_WRITE_DURATION);
+    }
+}
+
+#[test]
+fn idle_holder_delays_no_write_and_keeps_its_other_leases() {
+    let (mut cluster, readers) = start_cluster(3, 1);
+    readers[0].leases.is_idle.set(true);
+    cluster.advance_time(SECOND / 3);
+    cluster.suspend_host(readers[0].host_id);
+    assert!(measure_write(&mut cluster, "directory/file") < MAX_WRITE_DURATION);
+    cluster.resume_host(readers[0].host_id);
+    let (leases, path) = (readers[0].leases.clone(), build_path("directory/file").path);
+    let answer = cluster.run_operation(readers[0].host_id, async move |io| {
+        leases.search_leases(&io, |it, now| it.find_child(now, &path)).await
+    });
+    assert!(matches!(answer, Some(Some(_))), "{answer:?}");
+}
+
+#[test]
+fn new_leader_waits_only_if_leases_may_be_in_use() {
+    for reader_count in [0, 1] {
+        let (mut cluster, readers) = start_cluster(4, reader_count);
+        let (leader, start) = (cluster.find_leader(get_group()).unwrap(), cluster.now());
+        readers.iter().for_each(|reader| cluster.partition_hosts(&[reader.host_id], false));
+        cluster.terminate_peer(leader);
+        cluster.wait_until(SECOND, |it| it.find_leader(get_group()).is_some_and(|it| it != leader));
+        measure_write(&mut cluster, "directory/second");
+        let delay = cluster.now() - start;
+        assert_eq!(delay > 2 * SECOND / 5, reader_count > 0, "{delay:?}");
+        assert!(delay < 11 * SECOND / 10, "{delay:?}");
+    }
+}
+
+#[test]
+fn many_readers_of_a_directory_cost_its_writer_one_recall() {
+    let idle_duration = measure_median_write(&mut start_cluster(5, 0).0);
+    let (mut cluster, readers) = start_cluster(5, 300);
+    let duration = measure_median_write(&mut cluster);
+    assert!(duration < idle_duration.mul_f64(1.1), "{duration:?}, and {idle_duration:?} alone");
+    assert!(readers.iter().all(|reader| !reader.has_lease.get()));
+    cluster.wait_until(4 * SECOND, |_| readers.iter().all(|reader| reader.has_lease.get()));
+}
