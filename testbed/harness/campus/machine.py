@@ -52,7 +52,7 @@ class Machine:
                 self.start_peer(host)
 
     def start_peer(self, host: PlannedHost) -> None:
-        argv = ["heronfs", "peer", f"--listen={host.private_address}:{host.port}"]
+        argv = ["heronfs", "peer", f"--listen=0.0.0.0:{host.port}"]
         argv += [f"--advertise={host.machine_address}:{host.port}"]
         if self._is_index_peer(host):
             argv += [f"--credential={self.plan.credential_directory / 'peer.pem'}"]
