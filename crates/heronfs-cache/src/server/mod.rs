@@ -199,6 +199,11 @@ impl HostCache {
         run_blocking(move || operation(&store)).await
     }
 
+    /// Tells holders from now on that other hosts reach this cache at `address`.
+    pub fn set_advertised_address(&self, address: std::net::SocketAddr) {
+        self.exchange.set_cache_address(address);
+    }
+
     /// Removes blocks from memory and from the disk, and returns the length of the latter.
     async fn remove_blobs(&self, is_removed: impl Fn(BlobId) -> bool + Send + 'static) -> u64 {
         self.exchange.remove_cached_blobs(&is_removed);

@@ -68,9 +68,6 @@ pub(super) fn start_cache(
     let exchange_config = ExchangeConfig { zone: config.zone.clone(), share_address: None };
     let exchange = Arc::new(Exchange::new(pool.clone(), exchange_config));
     exchange.set_worker_factory(start_fetch_workers);
-    if config.is_sharing {
-        exchange.set_cache_address(bound_address);
-    }
     let (network, host) = (plane.network.clone(), PeerHost { plane, pool, router });
     let path = cache_config.directory.display();
     let cache = HostCache::open(&cache_config, network, exchange, host)

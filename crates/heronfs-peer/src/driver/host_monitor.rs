@@ -30,6 +30,8 @@ pub(super) struct HostMonitor {
     pub plane: Arc<DataPlane>,
     pub state: Arc<StateWriter>,
     pub bound_address: SocketAddr,
+    /// The cache, if other hosts may read from it.
+    pub shared_cache: Option<Arc<heronfs_cache::HostCache>>,
 }
 
 impl HostMonitor {
@@ -93,7 +95,7 @@ impl HostMonitor {
             Some(name) => is_literal(name),
             None => !self.bound_address.ip().is_unspecified(),
         };
-        self.select_interface(*advertised.borrow());
+        self.use_address(*advertised.borrow());
         if is_address_fixed && !has_seed_names {
             return std::future::pending().await;
         }
@@ -112,7 +114,7 @@ impl HostMonitor {
                 }
             }
             if !is_address_fixed && let Some(address) = self.find_address(&seeds).await {
-                self.select_interface(address);
+                self.use_address(address);
                 advertised.send_replace(address);
             }
             tokio::time::sleep(ADDRESS_INTERVAL).await;
@@ -130,6 +132,13 @@ impl HostMonitor {
             resolved.ok()?.or_else(|| find_local_address(bound_address, &remotes))
         };
         self.plane.disk.run_blocking(Priority::Foreground, find).await
+    }
+
+    fn use_address(&self, advertised_address: SocketAddr) {
+        self.select_interface(advertised_address);
+        if let Some(cache) = &self.shared_cache {
+            cache.set_advertised_address(advertised_address);
+        }
     }
 
     fn select_interface(&self, advertised_address: SocketAddr) {

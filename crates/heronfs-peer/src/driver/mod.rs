@@ -239,6 +239,7 @@ async fn run_peer(
     if !bound_address.ip().is_loopback() || cache.is_some() {
         clients.spawn(client_pool.clone().serve_host());
     }
+    let shared_cache = cache.clone().filter(|_| config.is_sharing);
     let servers = Arc::new(BulkServers::new(plane.clone(), cache, config.is_sharing));
     if let Some(address) = config.metrics_address {
         let binding = tokio::net::TcpListener::bind(address).await;
@@ -294,7 +295,13 @@ async fn run_peer(
         consensus,
     };
     let config = Arc::new(config);
-    let monitor = HostMonitor { config, plane: plane.clone(), state: state.clone(), bound_address };
+    let monitor = HostMonitor {
+        config,
+        plane: plane.clone(),
+        state: state.clone(),
+        bound_address,
+        shared_cache,
+    };
     bulk.spawn(monitor.run(Timer::new(&bulk).map_err(PeerError::Runtime)?, host_state, seeds));
 
     tracing::info!(peer_id = %contact.peer_id, address = %contact.address, "peer started");

@@ -204,6 +204,41 @@ fn holders_refer_a_later_reader_to_the_cache_of_its_zone() {
     });
 }
 
+#[test]
+fn holders_refer_to_the_advertised_address_of_a_cache() {
+    let (_directory, cluster, content) = start_cluster();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    let advertised_address = listener.local_addr().unwrap().to_string();
+    let peer = warm_cache(&cluster);
+    let bound_address = peer.address();
+    runtime.spawn(async move {
+        while let Ok((mut inbound, _)) = listener.accept().await {
+            tokio::spawn(async move {
+                let mut outbound = tokio::net::TcpStream::connect(bound_address).await?;
+                tokio::io::copy_bidirectional(&mut inbound, &mut outbound).await
+            });
+        }
+    });
+    let index = cluster.peers().iter().position(|other| other.address() == bound_address).unwrap();
+    // The holders forget their referrals.
+    cluster.peers().iter().for_each(LocalPeer::kill);
+    peer.add_arguments(["--advertise", &advertised_address]);
+    peer.start().unwrap();
+    cluster.peers().iter().for_each(|peer| peer.start().unwrap());
+    let zone = format!("--zone=zone-{index}");
+    wait_until(|| {
+        cluster.run(&["cache", "clear"]).expect_success();
+        cluster.run(&["cache", "warm", PATH]).expect_success();
+        let stderr = read_with_statistics(&cluster, &[PATH, "--cache-size=0", &zone], &content);
+        let mut sources =
+            stderr.lines().filter_map(|line| serde_json::from_str::<Value>(line).ok());
+        let is_referred =
+            sources.any(|it| it["source"] == "reader" && it["address"] == *advertised_address);
+        is_referred.then_some(()).ok_or(stderr)
+    });
+}
+
 fn get_blob_id(cluster: &TestCluster) -> BlobId {
     let entry = cluster.run(&["stat", "--json", PATH]).expect_json();
     entry["blobs"][0].as_str().unwrap().parse().unwrap()
