@@ -1,5 +1,6 @@
 """`sync`, `check` and `checksum`."""
 
+import fcntl
 import json
 import os
 import pty
@@ -23,6 +24,7 @@ OLD_TIME_NS = 1_000_000_000_123_456_789
 # Root reads every directory unless it gives up its capabilities.
 WITHOUT_CAPABILITIES = ["setpriv", "--bounding-set=-all", "--inh-caps=-all"] * (os.geteuid() == 0)
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="mounting a tmpfs needs root")
+needs_strace = pytest.mark.skipif(not shutil.which("strace"), reason="strace is not installed")
 
 Tree = dict[str, bytes | str | None]
 
@@ -259,6 +261,53 @@ def test_delete_removes_nothing_if_the_source_is_missing_or_has_no_file(trees):
     assert read_tree(trees.copy) == {"a": None, "a/f": b""}
 
 
+@needs_strace
+def test_delete_removes_nothing_after_a_partial_remote_listing(trees):
+    tree: Tree = {f"z/{index}": b"" for index in range(1100)}
+    write_tree(trees.source, tree | {"a": None})
+    write_tree(trees.copy, tree | {"b-extra": b""})
+    trees.upload()
+    # The walk stalls at its first entry, with one of two pages.
+    strace = ["strace", "-f", "-o", os.devnull, "-e", "inject=mkdirat:delay_exit=2s"]
+    argv = [*strace, BINARY, "sync", "--delete", trees.remote, trees.copy]
+    with subprocess.Popen(argv, env=trees.cluster.environment, stderr=subprocess.PIPE) as process:
+        wait_until((trees.copy / "a").exists, "the first entry")
+        trees.cluster.run("mv", trees.remote_path, f"{trees.remote_path}-moved")
+        assert b"cannot list" in process.communicate(timeout=TIMEOUT_S)[1]
+    assert process.returncode == 3
+    assert read_tree(trees.copy) == tree | {"a": None, "b-extra": b"", "z": None}
+
+
+@contextmanager
+def block_walk(trees: Trees, *options: str) -> Iterator[None]:
+    """Run the body while an upload has listed the directory `a`, and not yet `z`."""
+    write_tree(trees.source, {"a": None, "m": b"", "z": None})
+    arguments = "sync", "--min-age=1s", trees.source, trees.remote, *options
+    with open(trees.source / "m", "r+b") as file:
+        fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
+        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        with trees.cluster.start(*arguments) as process:
+            wait_until(lambda: fcntl.fcntl(file, fcntl.F_GETLEASE) != fcntl.F_WRLCK, "the walk")
+            yield
+            file.close()
+            assert process.wait(TIMEOUT_S) == 0
+
+
+def test_delete_copies_a_file_that_was_moved_past_the_walk(trees):
+    write_tree(trees.source, {"z/file": b"1"})
+    trees.upload()
+    with block_walk(trees, "--delete"):
+        (trees.source / "z/file").rename(trees.source / "a/file")
+    assert trees.list_files() == ["a/file", "m"]
+
+
+def test_marker_waits_for_a_file_that_was_written_behind_the_walk(trees):
+    with block_walk(trees, "--last=done"):
+        write_tree(trees.source, {"a/file": b"1", "z/done": b""})
+    entries = [trees.cluster.get_entry(f"{trees.remote_path}/{n}") for n in ("a/file", "z/done")]
+    assert entries[0]["version"] < entries[1]["version"]
+
+
 @contextmanager
 def mount_tmpfs(path: Path) -> Iterator[None]:
     path.mkdir(parents=True, exist_ok=True)
@@ -298,7 +347,7 @@ def test_marker_is_committed_after_all_other_files(trees):
     assert paths[-3:] == [f"{trees.remote_path}/{name}" for name in markers]
 
 
-@pytest.mark.skipif(not shutil.which("strace"), reason="strace is not installed")
+@needs_strace
 def test_downloaded_marker_follows_the_fsync_of_the_directories(trees, tmp_path):
     write_tree(trees.source, {"done": b"", "data/file": b"1"})
     trees.upload()
