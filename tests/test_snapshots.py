@@ -150,6 +150,8 @@ def test_protected_file_is_refused_through_the_mount_and_s3(cluster, s3, prefix,
     with expect_error("AccessDenied"):
         s3.put_object(Bucket=BUCKET, Key=key, Body=b"later")
     with expect_error("AccessDenied"):
+        s3.create_multipart_upload(Bucket=BUCKET, Key=key)
+    with expect_error("AccessDenied"):
         s3.delete_object(Bucket=BUCKET, Key=key)
     (raw / "new").write_bytes(b"new")
     assert (raw / "movie").read_bytes() == b"frames"

@@ -33,7 +33,12 @@ fn build_content(sequence: u64) -> Content {
         hashes: vec![Hash([1; 32])],
     };
     Content {
-        blobs: vec![BlobManifest { chunk_hashes, length: 100, striping: Default::default(), key: None }],
+        blobs: vec![BlobManifest {
+            chunk_hashes,
+            length: 100,
+            striping: Default::default(),
+            key: None,
+        }],
         etag: Some("e".into()),
         ..Content::default()
     }
@@ -72,6 +77,7 @@ pub fn list_index_requests() -> Vec<IndexRequest> {
             attributes: attributes(),
             reader_level: None,
         },
+        Mutation::CreateSnapshot { directory: VolumePath::ROOT, name: "s".parse().unwrap() },
         Mutation::Rename { source: parse_path("c"), destination: parse_path("d/e").into() },
         Mutation::CreateSymlink {
             destination: parse_path("l").into(),
@@ -92,6 +98,17 @@ pub fn list_index_requests() -> Vec<IndexRequest> {
             },
         },
         Mutation::Grant { user: "u2".into(), access: Access::Write },
+        Mutation::GrantOwnership { user: "u3".into() },
+        Mutation::SetProtection {
+            directory: VolumePath::ROOT,
+            protection: Some(heronfs_proto::index::Protection {
+                after: std::time::Duration::from_secs(50),
+                until: None,
+            }),
+        },
+        Mutation::Purge { path: parse_path("d"), start_after: None },
+        Mutation::CreateSnapshot { directory: VolumePath::ROOT, name: "t".parse().unwrap() },
+        Mutation::DeleteSnapshot { directory: VolumePath::ROOT, name: "t".parse().unwrap() },
         Mutation::SetQuota(Some(250)),
         Mutation::SetRetention(std::time::Duration::from_secs(100)),
     ];
@@ -106,6 +123,8 @@ pub fn list_index_requests() -> Vec<IndexRequest> {
             limit: 2,
         },
         Query::ListVersions { path: file(), is_recursive: true, start_after: None, limit: 2 },
+        Query::Stat { path: parse_path(".snap/s/c"), version: None },
+        Query::ListPreservedFiles { directory: VolumePath::ROOT, start_after: None, limit: 2 },
         Query::ListPlaintextBlobs { start_after: None },
         Query::GetBlobStatuses(vec![build_blob_id(2)]),
     ];

@@ -47,8 +47,7 @@ impl Client {
         })
     }
 
-    /// Fails if a snapshot or a protection would refuse a change of the existing file `path` now. It needs
-    /// feature level 3.
+    /// Fails if a snapshot or a protection would refuse a write to the file `path` now. It needs feature level 3.
     pub async fn check_change(&self, path: &RemotePath) -> Result<()> {
         let check =
             |time| self.query(&path.volume, Query::CheckChange { path: path.path.clone(), time });

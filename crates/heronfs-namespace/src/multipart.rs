@@ -82,6 +82,9 @@ impl WritableState<'_> {
         attributes: &Attributes,
     ) -> Result<MultipartId> {
         validate_attributes(attributes)?;
+        if self.header.protection_count > 0 {
+            self.check_change(path, None)?;
+        }
         self.header.usage.multipart_upload_count += 1;
         let upload_count = self.header.usage.multipart_upload_count;
         check_limit("the number of multipart uploads", upload_count, MAX_MULTIPART_UPLOADS)?;

@@ -69,10 +69,10 @@ impl<T: Table> State<T> {
         Ok(())
     }
 
-    /// Fails like a change of the entry at `path` at `time`, by default that of the last command.
+    /// Fails like a write to `path` at `time`, by default that of the last command.
     pub fn check_change(&self, path: &VolumePath, time: Option<UnixTime>) -> Result<()> {
         self.check_outside_snapshots(path)?;
-        let (location, node) = self.resolve_path(path)?;
+        let Some((location, node)) = self.find_entry(path)? else { return Ok(()) };
         self.check_unprotected(&location.path, &node.entry, time.unwrap_or(self.header.wall_time))
     }
 

@@ -9,6 +9,7 @@ use std::path::Path;
 use anyhow::{Context as _, bail, ensure};
 use clap::Args;
 use heronfs_client::{Client, Error, StoredContent, Upload, WriteOptions};
+use heronfs_proto::FeatureLevel;
 use heronfs_proto::index::{Attributes, Condition, Entry, IndexError, VersionId};
 use heronfs_proto::path::RemotePath;
 
@@ -18,6 +19,9 @@ use crate::progress::TransferProgress;
 use crate::remote_target::RemoteTarget;
 use crate::transfer::{Direction, TreeTransfer, store_command_output};
 use crate::units::Size;
+
+/// A smaller file is uploaded in about the time that a check of its destination would take.
+const MIN_CHECKED_BYTES: u64 = 16 << 20;
 
 #[derive(Args)]
 #[command(override_usage = "heronfs put [OPTIONS] <LOCAL> <REMOTE>
@@ -103,6 +107,10 @@ async fn check_destination(
         }
         _ if current.as_ref().is_some_and(Entry::is_directory) => IndexError::IsADirectory(path),
         _ => {
+            // The reply above has told the client the level.
+            if client.network().get_feature_level() >= FeatureLevel::LEVEL_3 {
+                client.check_change(remote).await?;
+            }
             let mode = current.filter(Entry::is_file).map(|file| file.mode);
             return Ok(Attributes { mode, ..Attributes::default() });
         }
@@ -160,7 +168,8 @@ async fn put_file(
     let remaining_bytes = metadata.as_ref().map(|file| file.len().saturating_sub(position));
     let expected_bytes = arguments.size.map(|size| size.0).or(remaining_bytes);
     let mut attributes = Attributes::default();
-    if arguments.get_condition() != Condition::Always || name.is_none() {
+    let is_large = expected_bytes.is_none_or(|byte_count| byte_count >= MIN_CHECKED_BYTES);
+    if arguments.get_condition() != Condition::Always || name.is_none() || is_large {
         attributes = check_destination(client, &remote, arguments.get_condition()).await?;
     }
     let progress = TransferProgress::start(client, expected_bytes);

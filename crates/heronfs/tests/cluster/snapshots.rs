@@ -160,6 +160,11 @@ fn owner_grants_protects_and_purges_and_a_writer_cannot_undo_that() {
     for line in ["put - /data/raw/movie", "rm -r /data/raw", "mv /data/raw/movie /data/moved"] {
         as_writer(line).expect_failure(DENIED, "\"/data/raw\" is protected");
     }
+    for path in ["movie", ".snap/s/new"] {
+        let line = format!("put /data/raw/{path} -- touch started");
+        as_writer(&line).expect_failure(DENIED, "permission denied");
+        assert!(!cluster.get_local_path("started").exists());
+    }
     as_writer("unprotect /data/raw").expect_failure(DENIED, "only an owner");
     for time in ["2001-01-01", "0s"] {
         as_owner(&format!("protect /data/raw --until {time}")).expect_failure(2, "in the past");
