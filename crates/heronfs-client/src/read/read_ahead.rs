@@ -73,10 +73,12 @@ impl ReadAhead {
         cached_bytes: u64,
     ) -> Option<RunRead> {
         let (size, mut window) = (version.entry.size, Window::default());
+        if let Some(run) = self.runs.iter().find(|run| run.is_overtaken(&range)) {
+            return Some(run.start_read(range, window));
+        }
         let start =
             self.pattern.find_scan_start(&range, cached_bytes, || estimate_seek_bytes(version));
-        let start =
-            self.runs.iter().find_map(|it| it.find_skipped_start(range.start)).unwrap_or(start);
+        let start = self.runs.iter().find_map(|run| run.skip_to_read(&range)).unwrap_or(start);
         let scan_window = self.scan.record_read(start..range.end, size, BootTime::now());
         match self.pattern.record_read(start..range.end) {
             Some(Prediction::Run(predicted)) if predicted.start < size => {

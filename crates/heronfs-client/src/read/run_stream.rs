@@ -31,6 +31,14 @@ const TOTAL_BUFFERED_BYTES: u64 = 32 << 20;
 /// reads fetch their own bytes until it has this length, unless it starts the file: there each would
 /// cost a disk read before the read-ahead grows.
 const MIN_AWAITED_RUN_BYTES: u64 = 4 << 20;
+/// The kernel sends concurrent reads of up to 1 MiB, and the thread that has one can be preempted. So a read
+/// of at least the first length may skip ahead, while the reads for at most the second are missing.
+const MIN_SKIPPING_READ_BYTES: u64 = 128 << 10;
+const MAX_SKIPPED_BYTES: u64 = 4 << 20;
+/// Each read in order makes up for one in this many of its length, because a skipped range can be cached.
+const SKIP_DECAY_DIVISOR: u64 = 8;
+/// A read that starts within this distance before the furthest one belongs to its run.
+const MAX_OVERTAKEN_BYTES: u64 = 16 << 20;
 /// The stream of an idle reader closes after this long, and with it the connections to its holders.
 const IDLE_STREAM_TIMEOUT: Duration = Duration::from_secs(3);
 /// That time while its read-ahead is speculative.
@@ -101,6 +109,8 @@ struct State {
     opened_offset: u64,
     /// The end of the furthest read.
     read_end: u64,
+    /// The bytes before that whose reads may still arrive.
+    skipped_bytes: u64,
     window: Window,
     /// The stream has been closed for an idle reader.
     has_paused: bool,
@@ -127,6 +137,39 @@ impl State {
         if is_speculative { IDLE_SPECULATION_TIMEOUT } else { IDLE_STREAM_TIMEOUT }
     }
 
+    fn skip_to_read(&mut self, range: &Range<u64>) -> Option<u64> {
+        let gap_bytes = range.start.checked_sub(self.read_end)?;
+        if range.start <= self.preload.end {
+            return Some(self.read_end);
+        }
+        let is_permitted = self.is_open
+            && range.end - range.start >= MIN_SKIPPING_READ_BYTES
+            && self.skipped_bytes + gap_bytes <= MAX_SKIPPED_BYTES;
+        is_permitted.then(|| {
+            self.skipped_bytes += gap_bytes;
+            self.read_end
+        })
+    }
+
+    fn is_overtaken(&self, range: &Range<u64>) -> bool {
+        self.is_open
+            && self.expects_overtaken_reads()
+            && range.end <= self.read_end
+            && range.start + MAX_OVERTAKEN_BYTES >= self.read_end
+    }
+
+    fn expects_overtaken_reads(&self) -> bool {
+        self.skipped_bytes > 0 || self.preload.is_reader_fast
+    }
+
+    fn record_read(&mut self, range: &Range<u64>) {
+        let divisor = if self.is_overtaken(range) { 1 } else { SKIP_DECAY_DIVISOR };
+        let is_in_order = range.start <= self.read_end;
+        let length = if is_in_order { range.end - range.start } else { 0 };
+        self.skipped_bytes = self.skipped_bytes.saturating_sub(length / divisor);
+        self.read_end = self.read_end.max(range.end);
+    }
+
     fn needs_bytes(&self) -> bool {
         self.buffer.range.end < self.get_window_end().min(self.read_end + self.get_buffer_limit())
     }
@@ -135,7 +178,10 @@ impl State {
     fn remove_passed_pieces(&mut self, offset: u64) {
         // The kernel's concurrent reads can arrive out of order.
         let offset = self.pending_starts.iter().copied().fold(offset, u64::min);
-        let kept_bytes = MAX_GAP_BYTES.min(self.get_buffer_limit());
+        let kept_bytes = match self.expects_overtaken_reads() {
+            true => MAX_SKIPPED_BYTES.min(2 * self.get_buffer_limit()),
+            false => MAX_GAP_BYTES.min(self.get_buffer_limit()),
+        };
         self.buffer.remove_pieces_before(offset.saturating_sub(kept_bytes));
     }
 
@@ -175,10 +221,19 @@ impl RunStream {
         (start..=state.read_end + MAX_GAP_BYTES).contains(&offset)
     }
 
-    /// Returns the end of the furthest read, if a preload has covered the bytes from there to `offset`.
-    pub fn find_skipped_start(&self, offset: u64) -> Option<u64> {
-        let state = self.state.borrow();
-        (state.read_end..=state.preload.end).contains(&offset).then_some(state.read_end)
+    /// Returns the offset at which the read of `range` counts as starting, if it may skip to there.
+    pub fn skip_to_read(&self, range: &Range<u64>) -> Option<u64> {
+        let mut start = None;
+        self.state.send_if_modified(|state| {
+            start = state.skip_to_read(range);
+            false
+        });
+        start
+    }
+
+    /// Returns whether later reads of the run have just overtaken that of `range`.
+    pub fn is_overtaken(&self, range: &Range<u64>) -> bool {
+        self.state.borrow().is_overtaken(range)
     }
 
     /// Starts the read of `range`, and extends the read-ahead to `window`. The stream is new, or
@@ -192,7 +247,7 @@ impl RunStream {
                 (state.opened_offset, state.read_end) = (range.start, range.end);
             }
             let old_ahead_bytes = state.get_window_end().saturating_sub(range.end);
-            state.read_end = state.read_end.max(range.end);
+            state.record_read(&range);
             state.window.end = state.window.end.max(window.end).max(range.end);
             state.window.speculative_end = state.window.speculative_end.max(window.speculative_end);
             // A slow reader takes long to empty the buffer, and its read-ahead must grow meanwhile.
@@ -316,6 +371,26 @@ mod tests {
         );
         state.has_paused = true;
         assert_eq!((state.get_window_end(), state.get_idle_timeout()), (5, IDLE_STREAM_TIMEOUT));
+    }
+
+    #[test]
+    fn swapped_reads_stay_in_their_run_and_strided_ones_leave_it() {
+        let count_reads_in_run = |indexes: &mut dyn Iterator<Item = u64>| {
+            let mut state = State { is_open: true, ..State::default() };
+            let is_in_run = |index: &u64| {
+                let range = index << 20..(index + 1) << 20;
+                let is_in_run = state.is_overtaken(&range) || state.skip_to_read(&range).is_some();
+                state.record_read(&range);
+                is_in_run
+            };
+            indexes.take_while(is_in_run).count()
+        };
+        let order = [0, 2, 3, 5, 6, 7, 1, 4];
+        assert_eq!(
+            count_reads_in_run(&mut (0..800).map(|n| n / 8 * 8 + order[n as usize % 8])),
+            800
+        );
+        assert_eq!(count_reads_in_run(&mut (0..800).step_by(2)), 5);
     }
 
     #[test]
