@@ -229,7 +229,7 @@ fn holders_refer_to_the_advertised_address_of_a_cache() {
     let zone = format!("--zone=zone-{index}");
     wait_until(|| {
         cluster.run(&["cache", "clear"]).expect_success();
-        cluster.run(&["cache", "warm", PATH]).expect_success();
+        read_with_statistics(&cluster, &[PATH], &content);
         let stderr = read_with_statistics(&cluster, &[PATH, "--cache-size=0", &zone], &content);
         let mut sources =
             stderr.lines().filter_map(|line| serde_json::from_str::<Value>(line).ok());
