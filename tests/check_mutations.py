@@ -119,8 +119,8 @@ MUTATIONS = [
     Mutation(
         "dead-flag",
         "heronfs-replica/src/reclaim.rs",
-        r"let is_hinted = self\.update_dead_hint\(now, view, index, deadline\);",
-        r"\g<0> let held = self.table[index].held; if is_hinted && held != 0 {"
+        r"let hinted = self\.update_dead_hints\(now, view, index, deadline\);",
+        r"\g<0> let held = self.table[index].held & hinted; if held != 0 {"
         " self.delete_chunks(index, held, DeleteReason::Reclaimed) }",
         ("heronfs-replica",),
     ),

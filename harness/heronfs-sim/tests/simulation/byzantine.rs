@@ -119,6 +119,15 @@ fn write_is_refused_if_only_a_storage_peer_vouches_for_the_other_holders() {
 }
 
 #[test]
+#[should_panic(expected = "the writer has freed the chunk")]
+fn write_succeeds_beside_a_head_that_forges_the_events_of_its_chain() {
+    let (mut cluster, _) = start_cluster(4, 0);
+    cluster.compromise_peer(BYZANTINE_ID, &[UploadEvents, Confirmations, Rank]);
+    cluster.advance_time(30 * SECOND);
+    cluster.put("file", 1).expect("the writer has freed the chunk");
+}
+
+#[test]
 fn reads_and_writes_succeed_beside_false_lookups() {
     for seed in 0..12 {
         let (mut cluster, files) = start_cluster(seed, 4);
