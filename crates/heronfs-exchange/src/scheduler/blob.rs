@@ -128,8 +128,8 @@ pub(super) struct Blob {
     pub has_loaded_buffer: bool,
     /// The blocks of `loads` that have not arrived.
     pub assigned: BlockSet,
-    /// The chunks that holders have loaded for other readers, and when those should have them.
-    pub claims: BTreeMap<u32, BootTime>,
+    /// The chunks that a holder has loaded for another reader, and when that should have them.
+    pub claims: BTreeMap<u32, (SourceId, BootTime)>,
 }
 
 impl Blob {
@@ -171,7 +171,10 @@ impl Blob {
 
     /// Returns whether the source was linked.
     pub fn remove_link(&mut self, source_id: SourceId) -> bool {
-        self.reader_ids.remove(&source_id);
+        if self.reader_ids.remove(&source_id) {
+            // Any of them can be that reader's.
+            self.claims.clear();
+        }
         self.links.remove(&source_id).is_some()
     }
 

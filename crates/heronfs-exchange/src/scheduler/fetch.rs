@@ -34,6 +34,8 @@ pub(super) struct Fetch {
     pub needed: BlockSet,
     /// The undelivered blocks. Never empty.
     pieces: VecDeque<Piece>,
+    /// From the first block that it has had to the last. Each arriving block is compared with every fetch.
+    span: Range<u32>,
     /// The end of the admitted blocks.
     limit: u32,
     /// The undelivered blocks that have arrived.
@@ -49,6 +51,7 @@ impl Fetch {
             pushed_at: now,
             is_started: false,
             needed: BlockSet::default(),
+            span: piece.blocks.clone(),
             limit: piece.blocks.start,
             pieces: [piece].into(),
             ready: BTreeMap::new(),
@@ -63,6 +66,7 @@ impl Fetch {
     }
 
     pub fn append_piece(&mut self, now: BootTime, piece: Piece) {
+        self.span.end = piece.blocks.end;
         self.pieces.push_back(piece);
         self.pushed_at = now;
     }
@@ -77,13 +81,17 @@ impl Fetch {
     }
 
     fn find_piece(&self, block_id: BlockId) -> Option<&Piece> {
+        if self.blob_id != block_id.blob_id || !self.span.contains(&block_id.index) {
+            return None;
+        }
         let piece = self.pieces.get(self.find_piece_index(block_id.index))?;
-        (self.blob_id == block_id.blob_id && piece.blocks.contains(&block_id.index))
-            .then_some(piece)
+        piece.blocks.contains(&block_id.index).then_some(piece)
     }
 
     pub fn needs_block(&self, block_id: BlockId) -> bool {
-        self.blob_id == block_id.blob_id && self.needed.contains(block_id.index)
+        self.span.contains(&block_id.index)
+            && self.blob_id == block_id.blob_id
+            && self.needed.contains(block_id.index)
     }
 
     /// Returns the position in the stream of the next block to deliver.

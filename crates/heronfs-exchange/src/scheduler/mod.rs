@@ -58,6 +58,8 @@ const LONG_STREAM_BLOCKS: u64 = 64;
 const TICKS_PER_LATENCY: u32 = 8;
 const MIN_BUSY_TICK: Duration = Duration::from_millis(10);
 const MAX_BUSY_TICK: Duration = Duration::from_millis(50);
+/// An assignment ranks every source, so a large window is refilled in this many steps.
+const REFILLS_PER_WINDOW: usize = 16;
 const IDLE_TICK: Duration = Duration::from_secs(1);
 
 /// An action for the driver.
@@ -417,10 +419,17 @@ impl Scheduler {
         self.pending.requested_at = Some(now);
     }
 
+    /// Like [`Self::schedule_requests`], but a fast link with many requests waits for its next refill.
+    fn schedule_refill(&mut self, now: BootTime) {
+        if self.window_request_count < 2 * REFILLS_PER_WINDOW || !self.window.is_fast() {
+            self.schedule_requests(now);
+        }
+    }
+
     fn schedule_blob_loads(&mut self, now: BootTime, blob_id: BlobId) {
         let stream_ids = self.blobs.get(&blob_id).into_iter().flat_map(|blob| &blob.stream_ids);
         self.pending.stream_ids.extend(stream_ids);
-        self.schedule_requests(now);
+        self.schedule_refill(now);
     }
 
     fn schedule_all_loads(&mut self, now: BootTime) {

@@ -11,14 +11,12 @@ use std::time::Duration;
 
 use super::blob::Link;
 use super::source::{PendingRequest, SourceId};
-use super::{Output, Scheduler};
+use super::{Output, REFILLS_PER_WINDOW, Scheduler};
 use crate::block::{Block, BlockId, DeliveredBlock, Origin, to_wrapping_micros};
 
 /// A holder that refused a request is not asked again for a random multiple of the window's target
 /// delay in this range: 300 ms on average at 200 Mbit/s.
 const BUSY_DELAY_FACTORS: Range<f64> = 15.0..45.0;
-/// An assignment ranks every source, so a large window is refilled in this many steps.
-const REFILLS_PER_WINDOW: usize = 16;
 
 /// A block that is hashed but not yet compared with the index.
 #[derive(Debug)]
@@ -81,8 +79,11 @@ impl Scheduler {
         source.mark_heard(now);
         let latency = now - request.sent_at;
         let queue_delay = source.record_block(now, latency, one_way_micros);
+        // A holder that also sends to the blob's other readers is not slow: they pass those blocks on.
+        let is_shared =
+            backlog > 0 && self.blobs.get(&blob_id).is_some_and(|it| !it.reader_ids.is_empty());
         let send_seconds = source.send_rate.record_block(now, requested_at_micros, sent_at_micros);
-        if let Some(seconds) = send_seconds.filter(|_| source.is_holder()) {
+        if let Some(seconds) = send_seconds.filter(|_| source.is_holder() && !is_shared) {
             self.window.holders.record_sample(seconds, self.window.is_link_full());
         }
         let backlog = self.window.get_block_time() * backlog.min(MAX_QUEUED_BLOCKS as u32);
@@ -156,7 +157,7 @@ impl Scheduler {
                 self.complete_cache_loads(now, source_id, blob_id);
                 self.schedule_blob_loads(now, blob_id);
             }
-            self.schedule_requests(now);
+            self.schedule_refill(now);
         }
     }
 

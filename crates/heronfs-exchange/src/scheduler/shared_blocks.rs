@@ -53,8 +53,11 @@ impl Scheduler {
     /// Returns whether another reader is fetching the chunk of `blocks`, and is expected to share it.
     pub(super) fn is_claimed(&self, now: BootTime, blob: &Blob, blocks: &Range<u32>) -> bool {
         let chunk_index = blocks.start / self.chunk_size.block_count();
-        blob.claims.get(&chunk_index).is_some_and(|&expires_at| now < expires_at)
-            && self.has_fast_reader(blob)
+        let is_live = |&(source_id, expires_at): &(SourceId, BootTime)| {
+            let status = self.sources.get(&source_id).and_then(|source| source.status);
+            now < expires_at && status.is_some_and(|status| status.reserved_count > 0)
+        };
+        blob.claims.get(&chunk_index).is_some_and(is_live) && self.has_fast_reader(blob)
     }
 
     /// Records the `state` of a holder's buffer of `blocks`. Unless this reader has a load of them, it
@@ -87,8 +90,8 @@ impl Scheduler {
                 * self.window.holders.get_send_seconds();
             let duration =
                 delay + Duration::from_secs_f64(send_seconds) + self.window.get_overdue_age() * 2;
-            blob.claims.retain(|_, expires_at| now < *expires_at);
-            blob.claims.insert(chunk_index, now + duration.min(STALL_TIMEOUT));
+            blob.claims.retain(|_, (_, expires_at)| now < *expires_at);
+            blob.claims.insert(chunk_index, (source_id, now + duration.min(STALL_TIMEOUT)));
         }
     }
 }

@@ -212,14 +212,16 @@ impl Stream {
         self.fetches.iter_mut().for_each(Fetch::discard_blocks);
     }
 
-    /// Records that the consumer waits, which it must not do for blocks that were discarded.
+    /// Records that the consumer waits, which it must not do for blocks that were discarded, or that its
+    /// read-ahead permits and the window has excluded.
     pub fn request_batch(&mut self) {
         self.is_batch_requested = Some(true);
         if self.read_ahead_count > 0 {
             let count = self.read_ahead_count.min(MIN_READ_AHEAD_BLOCKS);
             let start =
                 self.discarded_at_count.map_or(self.consumed_count, |_| self.delivered_count);
-            self.window_end = self.window_end.max(start + count);
+            let end = (self.delivered_count + count).min(start + self.read_ahead_count);
+            self.window_end = self.window_end.max(end);
         }
     }
 

@@ -280,7 +280,20 @@ fn list_scenarios() -> Vec<(&'static str, FastReaders)> {
         off_fraction: 0.3,
         ..lone_jobs.clone()
     };
+    // A twentieth of the rates. The scheduler's time is then mostly that of its ticks.
+    let slow_links = Profile { block_time: Duration::from_micros(10_980), ..Profile::NARROW };
+    let many_sources = FastReaders {
+        profile: Profile { has_local_peers: true, ..slow_links }.with_disks(DISK_FACTOR),
+        fast_host_count: 4,
+        reads_per_job: 1,
+        seed_count: 1,
+        file_blocks: 2 * GIB_BLOCKS..4 * GIB_BLOCKS,
+        segment_holder_count: 12,
+        min_live_count: 1,
+        ..faculty.clone()
+    };
     vec![
+        ("many-sources", many_sources),
         ("rereads", rereads),
         ("campus", campus),
         ("faculty", faculty),
@@ -353,10 +366,15 @@ fn list_scenarios() -> Vec<(&'static str, FastReaders)> {
     ]
 }
 
+fn find_scenario(name: &str, stripe_width: u32) -> FastReaders {
+    let (_, scenario) = list_scenarios().into_iter().find(|(other, _)| *other == name).unwrap();
+    FastReaders { stripe_width, ..scenario }
+}
+
 /// Runs two reads of the scenario `name` on one host.
 fn run_scenario(name: &str, stripe_width: u32) -> Figures {
-    let (_, scenario) = list_scenarios().into_iter().find(|(other, _)| *other == name).unwrap();
-    FastReaders { fast_host_count: 1, reads_per_job: 2, stripe_width, ..scenario }.run_reads(0)
+    FastReaders { fast_host_count: 1, reads_per_job: 2, ..find_scenario(name, stripe_width) }
+        .run_reads(0)
 }
 
 #[test]
@@ -377,6 +395,30 @@ fn striped_file_fills_ten_links_through_a_shutdown_in_little_memory() {
 fn scattered_copies_are_read_near_the_bound_of_their_live_holders() {
     let worst_excess = find_worst(run_scenario("scattered", 16).excess_slowdowns);
     assert!(worst_excess < 1.15, "{worst_excess} times the bound");
+}
+
+#[test]
+fn fast_readers_of_one_file_fill_their_links_from_each_other() {
+    let scenario =
+        FastReaders { fast_host_count: 4, reads_per_job: 1, ..find_scenario("popular", 16) };
+    let Figures { slowdowns, disk_ratio, .. } = scenario.run_reads(0);
+    let worst_slowdown = find_worst(slowdowns);
+    assert!(worst_slowdown < 1.15 && disk_ratio < 0.5, "{worst_slowdown}, {disk_ratio}");
+}
+
+#[test]
+fn jobs_of_one_host_get_equal_shares_of_its_link() {
+    let scenario = FastReaders {
+        link_factor: 10,
+        fast_host_count: 1,
+        reads_per_job: 1,
+        file_blocks: GIB_BLOCKS / 2..GIB_BLOCKS / 2 + 1,
+        disk_slowdowns: &[0.7, 1.0, 2.0, 4.0],
+        ..find_scenario("jobs", 16)
+    };
+    let slowdowns = scenario.run_reads(0).slowdowns;
+    let worst_slowdown = find_worst(slowdowns.clone());
+    assert!(slowdowns.iter().all(|it| worst_slowdown - it < 0.05), "{slowdowns:?}");
 }
 
 fn describe_percentiles(mut slowdowns: Vec<f64>) -> String {

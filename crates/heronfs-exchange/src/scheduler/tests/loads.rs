@@ -120,3 +120,26 @@ fn consumer_that_leaves_a_few_blocks_untaken_ends_the_deep_read_ahead() {
     };
     assert_eq!([50, 200].map(is_faster), [true, false]);
 }
+
+#[test]
+fn waiting_consumer_gets_its_read_ahead_although_other_streams_have_shortened_the_window() {
+    let mut scenario = Scenario::new(&[Behavior::Healthy; 3]);
+    (0..40).for_each(|_| assert!(scenario.scheduler.open_stream(64) > 0));
+    scenario.start_read(64);
+    for _ in 0..200 {
+        scenario.scheduler.request_batch(scenario.get_time(), scenario.stream_id);
+        scenario.run_steps(5);
+    }
+    assert_eq!(scenario.output.len(), 64 * BLOCK_BYTES);
+}
+
+#[test]
+fn times_of_a_profile_add_up_and_its_blocks_have_their_source() {
+    let mut scenario = Scenario::new(&[Behavior::Healthy; 3]);
+    scenario.run_steps(10_000);
+    let it = scenario.scheduler.get_profile(scenario.get_time(), scenario.stream_id).unwrap();
+    let idle_seconds = it.start_seconds + it.consumer_seconds + it.head_seconds + it.disk_seconds;
+    let seconds = idle_seconds + it.uplink_seconds + it.link_seconds + it.shared_seconds;
+    assert!((seconds - it.seconds).abs() < 1e-9 && it.link_seconds > 0.9 * it.seconds, "{it:?}");
+    assert_eq!((it.holder_block_count, it.reader_block_count, it.holder_count), (320, 0, 3));
+}
