@@ -35,6 +35,17 @@ fn destroy_indexes(cluster: &TestCluster, indexes: &[usize]) {
     cluster.restart_peers(indexes).unwrap();
 }
 
+fn wait_for_current_voters(cluster: &TestCluster) {
+    wait_until(|| {
+        let voters = cluster.run(&["volume", "voters", "data", "--json"]).expect_json_lines();
+        let current_voters = voters.iter().filter(|it| {
+            (it["state"] == "leader" || it["state"] == "follower")
+                && it["applied_index"] == voters[0]["last_index"]
+        });
+        (current_voters.count() == cluster.peers().len()).then_some(()).ok_or(format!("{voters:?}"))
+    });
+}
+
 #[test]
 fn import_restores_a_cluster_that_has_lost_every_index_peer_and_reclaims_nothing_until_confirmed() {
     let cluster = TestCluster::start_with(11, |options| {
@@ -98,15 +109,29 @@ fn import_never_replaces_a_later_state_that_a_peer_still_has() {
     let recipient = create_key(&cluster, "key");
     cluster.run(&["volume", "export", "data", "data.age", &recipient]).expect_success();
     cluster.put("/data/later", b"later");
-    wait_until(|| {
-        let voters = cluster.run(&["volume", "voters", "data", "--json"]).expect_json_lines();
-        let is_current = voters.iter().all(|it| it["last_index"] == voters[0]["last_index"]);
-        is_current.then_some(()).ok_or(format!("{voters:?}"))
-    });
+    wait_for_current_voters(&cluster);
     destroy_indexes(&cluster, &[0, 1, 2, 3]);
     import_index(&cluster, "data", "data.age").expect_failure(2, "has a later state");
     cluster.run(&["volume", "recover", "data", "--force"]).expect_success();
     cluster.assert_content("/data/later", b"later");
+}
+
+#[test]
+fn voter_that_returns_after_an_import_discards_its_later_log() {
+    let cluster = TestCluster::start(5);
+    let recipient = create_key(&cluster, "key");
+    cluster.put("/data/exported", b"exported");
+    cluster.run(&["volume", "export", "data", "data.age", &recipient]).expect_success();
+    cluster.put("/data/later", b"later");
+    cluster.kill_peers(&[4]);
+    destroy_indexes(&cluster, &[0, 1, 2, 3]);
+    import_index(&cluster, "data", "data.age").expect_success();
+    cluster.put("/data/new", b"new");
+    cluster.restart_peers(&[4]).unwrap();
+    wait_for_current_voters(&cluster);
+    cluster.kill_peers(&[0, 1]);
+    assert_eq!(cluster.list_paths("/data"), ["/data/exported", "/data/new"]);
+    cluster.assert_content("/data/exported", b"exported");
 }
 
 #[test]
