@@ -69,6 +69,12 @@ Keeping the original for an hour is not enough for a mount, whose open files las
 
 S3 derives the ETag of an edited file from its blob IDs, so replies also have the original's ID.
 
+A cluster of 0.2.0 with 10,000 files of 4 KiB and one of 300 MB was upgraded, and the command was killed after 2 s. The repeat converted the other 7,831 blobs, 317 MiB, in
+7.4 s; a `get -r` of the tree took 4.3 s. Both ran in a debug build, on the same 3 cores as the 3 peers. The export of its 81,484 records had 7.0 MB and took 0.2 s, and Debian's `age` decrypted it.
+
+The history checker found no violation in runs of 12 s, 60 s and 60 s, with 4,356 operations, while the conversion ran under faults. The test of open files fails with
+"discarded during the read" if a renewal ignores the replacement.
+
 ## Export and import
 
 | question | options | choice |

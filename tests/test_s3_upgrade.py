@@ -48,13 +48,15 @@ def test_copy_without_an_etag_keeps_its_hash_after_the_upgrade(tmp_path):
         assert response["Metadata"]["sha256"] == METADATA["sha256"]
 
 
-@pytest.mark.parametrize("is_finalized", [False, True])
-def test_objects_uploads_and_locks_of_feature_level_2_are_kept(tmp_path, is_finalized):
+@pytest.mark.parametrize("state", ["upgraded", "finalized", "encrypted"])
+def test_objects_uploads_and_locks_of_feature_level_2_are_kept(tmp_path, state):
     archive_path = ARCHIVE_PATH.with_name("feature-level-2.tar.gz")
     subprocess.run(["tar", "-xzf", archive_path, "-C", tmp_path], check=True)
     with start_cluster_with_s3(tmp_path, PEER_COUNT) as (cluster, s3):
-        if is_finalized:
+        if state != "upgraded":
             cluster.run("upgrade", "finalize")
+        if state == "encrypted":
+            cluster.run("volume", "encrypt", "data")
         with cluster.start_mount(tmp_path / "mount"), open(tmp_path / "mount/data/edited") as file:
             with pytest.raises(BlockingIOError):
                 fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
