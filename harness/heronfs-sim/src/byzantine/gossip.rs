@@ -167,7 +167,7 @@ impl Simulation {
         }
         // Each segment gets other flags about once a minute.
         let key = segment_id.ring_key().0;
-        let flag_bits = mix_hash(key ^ key.wrapping_add(tick_count) / 32);
+        let flag_bits = mix_hash(key ^ (key.wrapping_add(tick_count) / 32));
         let has_flag =
             |index: u32| self.has_forgery(Forgery::OtherFlags) && flag_bits >> index & 1 == 1;
         let select = |forgery, chunks| if self.has_forgery(forgery) { chunks } else { 0 };
