@@ -84,3 +84,6 @@ The history checker found no violation in runs of 12 s, 60 s and 60 s, with 4,35
 | Starting the epoch | Apply it to the imported state; run the forced recovery | The forced recovery. Otherwise the imported state would differ from that of a returning voter at the same log position. |
 | The imported configuration | The original voters; only the importing peer | Only that peer. With the original voters, two wiped peers at their old addresses could complete an ordinary recovery, which starts no epoch. |
 | A signature | By the administrator; none | None. An expired or revoked signer must not prevent a restore. Whoever has the public key can therefore forge an export. |
+
+The fuzz target `index_export` ran 11 million inputs in 2 minutes, and `namespace`, with `ReplaceBlob` in its seeds, 44,000. Neither failed. Each record has a checksum, so the first
+rarely gets a changed record past the validator. A record with a valid checksum and inconsistent content is imported, as it would be in a Raft snapshot.
