@@ -19,14 +19,12 @@ use super::stream_rate::STREAM_RATE;
 /// The stream of a prefetch closes after this long, and with it the connections to its holders.
 const PREFETCH_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// A read that is not predicted waits about this long for a disk.
-const SEEK_TIME: Duration = Duration::from_millis(15);
-
-/// Returns the number of bytes that a stream delivers in [`SEEK_TIME`].
+/// Returns the number of bytes that a stream delivers while a read that is not predicted waits for a disk.
 fn estimate_seek_bytes(version: &PinnedVersion) -> u64 {
     // A process that reads through its host's cache has not measured the link.
     let link_rate = Some(version.client.exchange().get_link_rate()).filter(|&rate| rate > 0);
-    (link_rate.unwrap_or_else(|| STREAM_RATE.lock().get_rate()) as f64 * SEEK_TIME.as_secs_f64())
+    let stream_rate = STREAM_RATE.lock();
+    (link_rate.unwrap_or(stream_rate.get_rate()) as f64 * stream_rate.get_seek_time().as_secs_f64())
         as u64
 }
 
