@@ -88,6 +88,8 @@ pub(super) struct Profiler {
     link_counters: LinkCounters,
     /// The time with each bottleneck, and the blocks that crossed the link in it.
     totals: [(f64, u64); 5],
+    /// The highest rate that the link has been known to have, in blocks per second.
+    link_rate: f64,
     holder_ids: BTreeSet<SourceId>,
     reader_ids: BTreeSet<SourceId>,
     segments: BTreeMap<SegmentId, SegmentSupply>,
@@ -148,8 +150,9 @@ impl Profiler {
         *total = (total.0 + seconds, total.1 + counters.block_count - previous.block_count);
     }
 
-    /// Returns the profile for a link that needs `block_seconds` for a block.
-    fn build_profile(&self, block_seconds: f64) -> ReadProfile {
+    /// `default_seconds` is the link's time for a block if it has no known peak.
+    fn build_profile(&self, default_seconds: f64) -> ReadProfile {
+        let block_seconds = default_seconds.min(self.link_rate.recip());
         let get_idle_seconds = |(seconds, count)| seconds - count as f64 * block_seconds;
         let [start_seconds, consumer_seconds, head_seconds, disk_seconds, uplink_seconds] =
             self.totals.map(get_idle_seconds);
@@ -202,6 +205,7 @@ impl Scheduler {
         if profiler.profile.blob_id.is_some() {
             profiler.add_interval(now, self.link_counters);
             profiler.bottleneck = bottleneck;
+            profiler.link_rate = profiler.link_rate.max(self.window.floor.get_peak_rate());
             profiler.profile.peak_block_count = profiler.profile.peak_block_count.max(block_count);
         }
     }

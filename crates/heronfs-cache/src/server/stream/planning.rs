@@ -48,6 +48,10 @@ impl Stream<'_> {
                     None if is_stored => self.queue_missing_run(rest, Some(run)),
                     None => self.queue_missing_run(run, None),
                 };
+                if is_stored {
+                    // The first blocks are sent while the files of a thousand later runs are examined.
+                    tokio::task::yield_now().await;
+                }
             }
         }
     }
@@ -99,11 +103,13 @@ impl Stream<'_> {
         let state = self.state.borrow();
         let is_sent_soon = state.missing_ids.is_empty()
             && state.pending_runs.back().is_none_or(|it| it.resident.is_some());
-        let is_kept = |run: &StoredRun| {
-            state.pending_runs.len() + state.prepared_runs.len() < MAX_OPEN_RUNS
-                && (is_sent_soon || run.retain_pages())
-        };
-        let resident = run.filter(is_kept).map(|run| (run, BootTime::now()));
+        let run =
+            run.filter(|_| state.pending_runs.len() + state.count_open_runs() < MAX_OPEN_RUNS);
+        if let Some(run) = run.clone().filter(|_| !is_sent_soon) {
+            // This waits for the lock of each page, which its writeback can hold.
+            tokio::task::spawn_blocking(move || run.retain_pages());
+        }
+        let resident = run.map(|run| (run, BootTime::now()));
         Some(PendingRun { extent: extent.clone(), resident })
     }
 

@@ -5,12 +5,12 @@ use std::convert::Infallible;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use heronfs_exchange::{BlockStream, DeliveredBlock, Extent, MAX_WINDOW_BLOCKS};
+use heronfs_exchange::{BlockStream, DeliveredBlock, Extent, MAX_READ_AHEAD_BLOCKS};
 use heronfs_proto::BootTime;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use super::Stream;
+use super::{State, Stream};
 use crate::server::Requester;
 use crate::server::disk_read::{DISK_TIMEOUT, RESIDENCE_TIME, StoredRun};
 
@@ -46,7 +46,14 @@ pub(super) struct Refetch {
 impl Refetch {
     /// Moves the read-ahead to the blocks that are sent.
     pub fn advance_stream(&self) {
-        self.stream.advance(self.blocks.lock().1, MAX_WINDOW_BLOCKS);
+        self.stream.advance(self.blocks.lock().1, MAX_READ_AHEAD_BLOCKS);
+    }
+}
+
+impl State {
+    /// Returns the number of prepared runs that have a file.
+    pub(super) fn count_open_runs(&self) -> usize {
+        self.prepared_runs.iter().filter(|run| matches!(run, PreparedRun::Resident(..))).count()
     }
 }
 
@@ -56,7 +63,7 @@ impl Stream<'_> {
         let mut refetch = Weak::new();
         loop {
             self.wait_until(|state| {
-                !state.pending_runs.is_empty() && state.prepared_runs.len() < MAX_OPEN_RUNS
+                !state.pending_runs.is_empty() && state.count_open_runs() < MAX_OPEN_RUNS
             })
             .await;
             let pending = self.state.borrow().pending_runs[0].clone();
