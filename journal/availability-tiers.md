@@ -59,14 +59,54 @@ share of the copies (calculated), and of the reads.
 - **The guard is a ratio of variances.** A fixed standard deviation of 5 nights would take the noise of a one-week history, scaled to 28 nights, for habits (calculated: 5.8).
 - **A move reuses the guest flag.** That covers partial drops, lost messages and a target of 3 copies without a new message.
 - **Luck moved too much.** The first rule moved 3.9 TB a week without settings, and 7 TB in the worst week: a peer that is usually on has a perfect month 4 times in 10, attracts
-  copies, and is demoted. A segment that lacks only one copy, and has it one tier lower, now stays: 1.9-2.3 TB a week, and with settings 0.8-1.2 instead of 2.5. Not kept: requiring
-  two such copies (2.7-3.0 TB), and promotion by 56 nights (2.7-3.0 TB). Both have fewer outages without settings.
+  copies, and is demoted. A segment that lacks only one copy, and has it one tier lower, now stays: 1.9-2.3 TB a week, and with settings 0.8-1.2 instead of 2.5. Other rules are
+  [compared below](#power-cuts-at-full-size-and-the-moves-without-settings).
 - **Four buildings missed the target on average,** with 0.7-1.4 files over all choices of buildings. Ranking by tier where the best copies share a zone gained a tenth, less than I expected.
   The larger cause was that the emptiest disks are those that are mostly off, so they often got both other copies. Allowing them one gave 0.4-1.0 in 6 seeds.
 - **Uploads with slow targets scatter a segment.** Spare targets were then of any tier, a surplus dropped partial copies first, and moves counted a partial holder as whole.
   All three now go by the tier for each chunk. Only unit tests cover that.
 - **A mass absence counts long absences,** so its threshold can be a fifth. A third alone would miss a ninth of the neighborhoods on a weekend of 43% (calculated).
   Peers that are reinstalled with new IDs look absent too, so a fifth of the campus at once delays the refill to 18 days.
+
+## Power cuts at full size, and the moves without settings
+
+**The power cut.** One run of 4,000 peers (seed 1, 21 minutes of CPU time) had 7 unavailable files and 2 volumes, with 5.2 and 4.4 expected. With 4 copies on peers that really are always on, 0.3 files would be expected.
+The model's breakdown after 12 weeks has two causes:
+
+| segments | expected files: ring 1, 2, 3 |
+|---|---|
+| In swarms with at most 2 always-on peers | 6.7, 0.8, 0.4 |
+| With 4 copies on peers that have the setting, of which some have changed their habits | 1.0, 1.1, 0.9 |
+| With fewer for a lack of space or zones | 2.5, 1.0, 0.9 |
+
+| change (modelled, 3 rings) | effect | kept |
+|---|---|---|
+| 5 nights off override the setting, not 10 | The second row halves. Files: 10.2, 2.9, 2.1 become 9.2, 2.3, 1.6. The weekly repair falls by 25% to 40%. | Yes |
+| Voters rank by the setting before the ends of the list, and by nights off | Expected volumes (simulated): 4.3, 6.1, 3.5 become 3.9, 4.7, 2.8 | Yes |
+| Space limits of 80, 74 and 65% | 3% to 18% fewer files, but 2 to 3 times the weekend's files with disks of 200 GB | No |
+| Space limits of 72, 58 and 45% | 17% to 47% more files | No |
+
+Nothing but the setting predicts an automatic start, so the first row needs more always-on peers in each swarm. A second ring position for each would make a swarm with at most one 200 times rarer (calculated). It was not built:
+it doubles their neighbors, moves data at each change of a tier, and the default token allows one position.
+
+**Weekend repair.** 24 draws of 1,000 peers had a mean of 0.018 TB, which is 0.07 TB at full size. Two exceeded a quarter of the target, with 0.065 and 0.089 TB, and the slowest settled in 211 s. Each of 18 returns settled within 246 s, with no later pull or drop.
+The time follows the readers, because a chunk with 2 copies is repaired behind them. With 300 jobs on 1,000 peers, four times the campus's density, the same draws took 2.5 to 3 times as long. That probably explains an earlier run of 1,160 s, which was not reproduced.
+
+**Moves without settings** were largest in the weeks after the first pass, as one lucky peer after another was promoted and attracted copies. Ranges are over 2 or 3 rings.
+
+| promotion | a segment stays with this many best copies | worst week, TB | weekend files | holiday files |
+|---|---|---|---|---|
+| 1 night off in 28 (before) | 3 | 2.6-3.6 | 0.13-0.61 | 300-770 |
+| And 2 in 56 | 3 | 3.6-5.2 | 0.03-0.45 | 90-430 |
+| 1 in 28 | 2 | 2.1-2.3 | 0.41-0.99 | 650-1,210 |
+| And 2 in 56 | 2 | 2.4-3.0 | 0.15-0.63 | 240-650 |
+| **And 3 in 56** | **2** | **2.2-2.7** | 0.22-0.72 | 340-820 |
+| And 2 in 56 | 1 | 2.1-2.3 | 0.44-0.91 | 520-1,020 |
+
+I expected a stricter promotion to move less. It moves more, because fewer segments count as covered.
+
+**Scattered segments** now merge. Merging before the moves to better tiers moved chunks twice. With one move for each peer, 14 of 400 random segments stayed scattered, because a mover had got a part back; with 4, none did.
+A partial holder also lost the refill to a new peer in swarms that have under 4 peers of the best tier.
 
 ## What a second test found
 

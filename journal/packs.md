@@ -58,3 +58,19 @@ Each has a test now. All but the last were reproduced first.
 Afterwards 299 of seeds 393 to 692 passed, and one ended in that known issue.
 `put -r` of 68,000 entries, whose names sort around `/`, skipped every file in its second run and set the directories' times across the end of a round.
 The `fsck` of 0.2.0 reported packed files as unreadable, because it derives another segment. Peers now deny that lookup.
+
+## Where the time still goes
+
+Profiled among 24 peers on 4 cores of a saturated host, with 30,000 files. `put -r` cost the peers 2.8 ms for each there, because a lack of cores batches the wake-ups.
+
+| threads | share of `put -r` | work for each file |
+|---|---|---|
+| Transfer | 35% | 6 hops, each with a stream, a task, a capability and two round trips to the core |
+| Core | 25% | An upload's begin and end, its confirmation and its gossip, on 6 holders |
+| Index | 17% | The commit on 9 voters |
+| Disk | 7% | 6 chunk files |
+
+No function of the product has 1%. So only one message and one disk job for all of a pack's chunks in a batch would save much. That was not built.
+
+`fsck` was bound by two serial parts. One voter's thread answered both the listing and the queries for hashes, which now go to the other followers in turn. And each page of the listing waited for the previous one,
+at 14 µs for each file on the voter and 14 µs in the client on that host. The subdirectories of a large tree are now listed 4 at a time; one directory of millions of files is still listed in turn.

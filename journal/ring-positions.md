@@ -109,7 +109,7 @@ Clusters of 3 or 4 peer processes, one run each. Several positions need over 20 
 
 | tried | result | cause | fix |
 |---|---|---|---|
-| `chunks/` of the data directory is a symbolic link to that of a storage directory, on 3 of 3 peers | **All 40 chunks were removed from every peer within 2 s.** | The check for a repeated directory and the lock cover only the parent of `chunks/`. The scan verified a file through one path, and removed it as a duplicate through the other. | Done: the start compares the inodes of the chunk directories. Proposed for union file systems: create a file in each, and look for it in the others. |
+| `chunks/` of the data directory is a symbolic link to that of a storage directory, on 3 of 3 peers | **All 40 chunks were removed from every peer within 2 s.** | The check for a repeated directory and the lock cover only the parent of `chunks/`. The scan verified a file through one path, and removed it as a duplicate through the other. | Done: the start compares the inodes of the chunk directories. For union file systems, see the next section. |
 | The data directory of a stopped peer as a storage directory | Accepted; its 40 chunks were removed as duplicates. | A directory records its cluster, but not its peer. | Proposed: refuse a storage directory with an `identity`. Deleting that file then merges two peers on purpose. |
 | A storage directory becomes read-only on 3 of 3 peers | `get` fails. With one disk it succeeds. After a start in that state, a writable disk stays unused. | `forget_all_chunks` also ends reads. `Store::open` needs to write `segments.log`. | Proposed: serve withdrawn files to readers and repairs while they can be opened; open the log at its first use; retry a failed open. |
 | `storage-dirs` at feature level 2, then a rollback | 25 of 60 chunks had no copy, until their files were moved. | Only the changelog says to wait for `upgrade finalize`. | Proposed: `select_disk` uses only the data directory below level 3. |
@@ -134,3 +134,27 @@ From reading:
 - A server that enrolls with the default token falls to one position, and moves most of its data. The steps for a running cluster do not mention `--max-ring-positions`.
 - Name resolution runs on the threads of the data directory's disk, so its hang also stops the updates of the address and the seeds.
 - The property test of `KeySet` is at least as strict as that of `KeyRange::subtract`. It checks every key, empty sets, disjoint intervals and `covers`, which had no property test.
+
+## The fixes of those faults
+
+Each has a test that fails with the earlier code.
+
+| fault | options | chosen |
+|---|---|---|
+| One file under two paths was removed as its own duplicate. With mergerfs beside its full branch, 5 of 5 chunks were lost; symbolic links to single files did the same. | A probe file in each directory fails on a full disk, and misses links. An ID file in each directory also matches an honest copy. Renaming the duplicate first is not crash-safe. | A proof for each file that needs no space: the duplicate is made read-only, and the other must stay writable. The mark is never undone, so concurrent scans cannot mislead each other. mergerfs then kept 5 of 5. |
+| The directory of another peer | A recorded peer ID would refuse the disks of a peer whose data directory is lost. | The file `owner` names the data directory, and counts while that has another `identity`. |
+| An unmounted mount point | "Empty means absent" would also refuse a new disk. | The peer records the mount point, and refuses a directory whose present one is an ancestor of it. |
+| A read-only disk | Serving withdrawn files helps nobody, because lookups list no such holder. `disk_failed` would repair the whole server. | The chunks stay in the inventory and move to the other disks. Without space there they stay, and count while they can be read. |
+| A rollback | A warning | Only the data directory gets chunks below level 3. |
+
+A mount point that has no disk at the very first start still looks like any other directory.
+
+## Positions by experiment
+
+28 peer processes, of which 2 servers had 4 to 7 positions. No attempt counted a peer twice.
+
+| tried | result |
+|---|---|
+| 250 writes while 5 small peers and up to 2 servers were killed every 8 s, and servers lost `ring_positions` | No chunk had under 3 files on distinct peers; all reads were right; 6 copies and 9 distinct voters at the end |
+| Only the two servers have space, also with a running clone of one | 13 of 13 writes were refused, and so was `retire` |
+| Only the servers keep their chunk files | `fsck` counted 2 or 0 copies of each chunk, as the disks had |

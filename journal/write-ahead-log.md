@@ -115,3 +115,24 @@ Two mechanisms had no test that failed without them: a close after an error must
 `voter_replays_its_log_after_a_failed_job` passes without the first, probably because redb itself refuses to commit after a failed read. Both have a test now.
 
 Ordered nonces were checked only by reading: a call forms its request ID once, its abort uses the same one, and 96 bits stay random.
+
+## `heronfs salvage` by experiment
+
+All 3 or 9 voters were killed after 15 writes, and discarded their index for a missing log. Logs were then absent, whole on one voter, swapped between peers or damaged in one bit.
+Each run continued from a prefix of the writes, and every listed file and 20 later ones had the right bytes. Two things were wrong:
+
+- A log that was put back as `index.wal` was ignored, and the next start overwrote it. It is used now.
+- The manual said that one whole log restores every write. Among 9 voters that lost 3 of 18 writes when that voter had lagged, and all 15 when it started 12 s after the others. It now names the majority and the order.
+
+## Why a random removal cannot reach 8 KiB in a B-tree
+
+The frame is 4 KiB, and the leaf with the name is another 4 KiB unless two removals share it between two checkpoints. So one record alone reaches the limit. These are calculated for a million files, with about 35,000 leaves of names and versions:
+
+| option | KiB | cost |
+|---|---|---|
+| Removing the record by version only when the retention ends | about 12 | It moves the write to the expiry. |
+| A table of tombstones, merged in key order once it has 38,000 | about 13 | A second lookup in every read. It grows with the square root of the volume. |
+| Checkpoints after 35,000 removals instead of 1,536 | about 8 | 140 MB of changed pages in memory, and a replay of 45 s. At 50 million files, 50 times that. |
+| A log-structured state with several levels | about 5 | Another storage engine, with its own checksums, Raft snapshots, scrub and simulation. |
+
+None was built. `rm -r` and the mount remove in the order of a listing, which meets the target.

@@ -21,6 +21,7 @@ from benchmark_small_files import run_client, write_tree
 from local_cluster import Cluster, pause_processes, start_cluster, wait_until
 
 READER_COUNT = 4
+COPY_CONCURRENCY = 4
 DEPARTURE_INTERVAL_S = 8
 PHASE_S = 30
 MIB = 1 << 20
@@ -104,15 +105,15 @@ def run_shutdown(cluster: Cluster, file_count: int) -> None:
     time.sleep(PHASE_S)
 
 
-def run_steps(cluster: Cluster, source: Path, arguments: argparse.Namespace) -> None:
-    paths, tree_count = write_tree(source, arguments.tree_files, 100), arguments.trees
-    measure_command(cluster, len(paths), "put", "-r", source, "/data/0")
-    report_index_size(cluster, len(paths))
-    for tree in range(1, tree_count):
+def copy_trees(cluster: Cluster, trees: range) -> None:
+    def copy_tree(tree: int) -> None:
         run_client(cluster, "cp", "-r", "/data/0", f"/data/{tree}")
-        if (tree + 1) % 10 == 0:
-            report_index_size(cluster, (tree + 1) * len(paths))
 
+    with ThreadPoolExecutor(COPY_CONCURRENCY) as pool:
+        list(pool.map(copy_tree, trees))
+
+
+def run_night(cluster: Cluster, source: Path, paths: list[Path], tree_count: int) -> None:
     def read_file() -> None:
         path = random.choice(paths)
         remote = f"/data/{random.randrange(tree_count)}/{path.relative_to(source)}"
@@ -128,6 +129,14 @@ def run_steps(cluster: Cluster, source: Path, arguments: argparse.Namespace) -> 
         repeat_operation("writes", 1, write_file),
     ):
         run_shutdown(cluster, tree_count * len(paths))
+
+
+def run_steps(cluster: Cluster, source: Path, arguments: argparse.Namespace) -> None:
+    paths, tree_count = write_tree(source, arguments.tree_files, 100), arguments.trees
+    measure_command(cluster, len(paths), "put", "-r", source, "/data/0")
+    copy_trees(cluster, range(1, tree_count))
+    report_index_size(cluster, tree_count * len(paths))
+    run_night(cluster, source, paths, tree_count)
     report_index_size(cluster, tree_count * len(paths))
 
 
