@@ -35,6 +35,8 @@ const EVERY_SEED_DELAY: Duration = Duration::from_secs(3);
 const PREFERRED_RELAY_COUNT: usize = 3;
 /// A call follows the lists of storage peers to at most this many index peers.
 const MAX_NAMED_RELAY_COUNT: usize = 24;
+/// A query for the hashes of this many segments is worth a connection to a further follower.
+const MIN_BULK_SEGMENT_COUNT: usize = 64;
 /// During an outage, the interval between lookups of the voters grows to this.
 const MAX_LOOKUP_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -113,7 +115,12 @@ impl IndexCall {
         if matches!(request, IndexRequest::Query { query: Query::GetBlobStatuses(_), .. }) {
             hedge_timer.delay = hedge_timer.delay.max(MIN_POLL_HEDGE_DELAY);
         }
-        let unasked_targets = router.lock_state().choose_index_targets(now, key, class);
+        let mut unasked_targets = router.lock_state().choose_index_targets(now, key, class);
+        if let IndexRequest::Query { query: Query::GetSegmentHashes(segment_ids), .. } = &request
+            && segment_ids.len() >= MIN_BULK_SEGMENT_COUNT
+        {
+            router.lock_state().rotate_bulk_targets(now, key, &mut unasked_targets);
+        }
         let mut call = Self {
             router: router.clone(),
             group,

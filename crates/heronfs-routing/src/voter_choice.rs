@@ -23,6 +23,7 @@ const LEADER_READ_TIMEOUT: Duration = Duration::from_secs(1);
 #[derive(Debug, Default)]
 pub(crate) struct IndexUsage {
     call_count: u64,
+    bulk_call_count: usize,
     last_call_at: BootTime,
     /// The calls that followed their predecessor within [`FREQUENT_CALL_INTERVAL`], less the others.
     frequent_call_count: u64,
@@ -74,6 +75,29 @@ impl State {
             );
         }
         relays.into_iter().map(Target::from).chain(voters.into_iter().map(Target::from)).collect()
+    }
+
+    /// Moves the next of the followers among `targets` to the start. A voter answers on one thread, which
+    /// would bound a scan of a whole volume.
+    pub(crate) fn rotate_bulk_targets(
+        &mut self,
+        now: BootTime,
+        group: RingKey,
+        targets: &mut [Target],
+    ) {
+        let mut followers = self.list_voters(group);
+        self.order_followers_first(&mut followers);
+        followers.pop();
+        // The first one, like the leader, gets this client's other reads.
+        let followers = followers.into_iter().skip(1).map(Target::from);
+        let followers =
+            Vec::from_iter(followers.filter(|&it| self.get_health(now, it) != Health::Suspect));
+        self.index_usage.bulk_call_count += 1;
+        let follower =
+            self.index_usage.bulk_call_count.checked_rem(followers.len()).map(|it| followers[it]);
+        if let Some(index) = targets.iter().position(|&target| Some(target) == follower) {
+            targets[..=index].rotate_right(1);
+        }
     }
 
     /// Moves the leader from the start of `voters` to the end, and this router's follower first.

@@ -4,25 +4,28 @@ mod copy_cache;
 mod copy_counter;
 
 use std::collections::BTreeMap;
+use std::future::ready;
 use std::sync::Arc;
 
 use futures::channel::mpsc;
 use futures::future::RemoteHandle;
+use futures::stream::BoxStream;
 use futures::{FutureExt, SinkExt, Stream, StreamExt, TryStreamExt, stream};
 use heronfs_proto::admin::COPY_HISTOGRAM_BUCKETS;
 use heronfs_proto::control::Holder;
-use heronfs_proto::index::{Entry, ListedEntry};
+use heronfs_proto::index::{Entry, IndexError, ListedEntry};
 use heronfs_proto::path::RemotePath;
 use heronfs_proto::{CHUNKS_PER_SEGMENT, ChunkBitmap, MIN_COPIES, SegmentId};
 
 pub use self::copy_cache::CopyCache;
 use self::copy_counter::{ConfirmedCopies, CopyCounter, has_minimum};
 use crate::sequence::{Copies, list_file_chunks};
-use crate::{Client, ErrorKind, Result};
+use crate::{Client, Error, ErrorKind, Result};
 
 /// A batch of files ends at about this many parts of segments, which bounds its memory.
 const PARTS_PER_BATCH: u64 = 1024;
 const MAX_CONCURRENT_BATCHES: usize = 8;
+const MAX_CONCURRENT_LISTINGS: usize = 4;
 /// The bound on the files at risk of one batch whose versions are looked up at once.
 const MAX_CONCURRENT_VERSION_QUERIES: usize = 32;
 
@@ -154,7 +157,7 @@ impl Client {
             }
         });
         let results = checks.buffer_unordered(MAX_CONCURRENT_BATCHES);
-        results.try_fold(true, |all, is_healthy| std::future::ready(Ok(all && is_healthy))).await
+        results.try_fold(true, |all, is_healthy| ready(Ok(all && is_healthy))).await
     }
 
     fn run_check(
@@ -182,6 +185,44 @@ impl Client {
         Box::pin(checks.flatten().map_ok(|files| stream::iter(files).map(Ok)).try_flatten())
     }
 
+    /// Lists at least the files below `root`. Each page needs the previous one, so the subdirectories
+    /// of a tree of several pages are listed concurrently, in any order.
+    async fn list_concurrently(
+        &self,
+        root: &RemotePath,
+    ) -> Result<BoxStream<'static, Result<ListedEntry>>> {
+        let first_page = self.list_page(root, true, None).await?;
+        if first_page.next.is_none() {
+            return Ok(stream::iter(first_page.items).map(Ok).boxed());
+        }
+        let (mut directories, mut entries) = (vec![root.clone()], Vec::new());
+        while let [directory] = &directories[..] {
+            let page = match self.list_page(directory, false, None).await {
+                Ok(page) if page.next.is_none() => page,
+                _ => break,
+            };
+            let subdirectories = page.items.iter().filter(|it| it.entry.is_directory());
+            directories = subdirectories.map(|it| root.with_path(it.path.clone())).collect();
+            entries.extend(page.items);
+        }
+        let (client, root) = (self.clone(), root.clone());
+        let listings = stream::iter(directories).map(move |directory| {
+            // A subdirectory may have been removed or replaced meanwhile.
+            let is_root = directory == root;
+            client.list(&directory, true).filter(move |item| {
+                let is_gone = matches!(
+                    item,
+                    Err(Error::Index(IndexError::NotFound(_) | IndexError::NotADirectory(_)))
+                );
+                ready(is_root || !is_gone)
+            })
+        });
+        Ok(stream::iter(entries)
+            .map(Ok)
+            .chain(listings.flatten_unordered(MAX_CONCURRENT_LISTINGS))
+            .boxed())
+    }
+
     /// Sends the file `root`, or every file below it, until `sender` is closed.
     async fn list_batches(
         &self,
@@ -190,7 +231,11 @@ impl Client {
     ) -> Result<()> {
         let entry = self.stat(&root).await?;
         let mut entries = match entry.is_directory() {
-            true => self.list(&root, true).chain(self.list_preserved_files(&root)).left_stream(),
+            true => self
+                .list_concurrently(&root)
+                .await?
+                .chain(self.list_preserved_files(&root))
+                .left_stream(),
             false => {
                 stream::iter([Ok(ListedEntry { path: root.path.clone(), entry })]).right_stream()
             }

@@ -307,6 +307,24 @@ fn retire_removes_a_chunk_file_that_returns_corrupt() {
 }
 
 #[test]
+fn fsck_lists_each_file_of_a_tree_of_several_pages_once() {
+    let cluster = TestCluster::start(3);
+    let mut expected = ["only/first", "only/last", "top"].map(str::to_owned).to_vec();
+    expected.extend((0..1500).map(|index| format!("only/{}/{index}", (index % 20).min(5))));
+    for path in expected.iter().map(|name| cluster.get_local_path("source").join(name)) {
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, "").unwrap();
+    }
+    cluster.run(&["put", "-r", "source", "/data/tree"]).expect_success();
+    let records = cluster.run(&["fsck", "--all", "--json", "/data"]).expect_json_lines();
+    let paths = records.iter().filter_map(|it| it["path"].as_str()?.strip_prefix("/data/tree/"));
+    let mut paths = Vec::from_iter(paths);
+    paths.sort_unstable();
+    expected.sort_unstable();
+    assert_eq!(paths, expected);
+}
+
+#[test]
 fn cached_check_asks_only_about_new_files_and_the_segments_of_forgotten_holders() {
     let (cluster, runtime) = (TestCluster::start(6), Runtime::new().unwrap());
     let (client, cache) = (create_admin_client(&cluster, &runtime), CopyCache::default());
@@ -333,6 +351,6 @@ fn cached_check_asks_only_about_new_files_and_the_segments_of_forgotten_holders(
     assert!(forget_and_recheck(3));
     assert_eq!(list_unreadable_paths(), ["/data/new"]);
     assert!(!runtime.block_on(client.recheck_segments(&cache)).unwrap());
-    assert!(!forget_and_recheck(1));
+    assert!(!forget_and_recheck(6));
     assert_eq!(list_unreadable_paths(), ["/data/checked", "/data/new"]);
 }
