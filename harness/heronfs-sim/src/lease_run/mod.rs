@@ -25,6 +25,8 @@ use crate::{
 
 const HOLDER_COUNT: usize = 3;
 const RUN_DURATION: Duration = Duration::from_secs(40);
+/// A link from the leader may be cut this long before a fault.
+const CUT_LINK_DURATION: Duration = Duration::from_millis(1200);
 /// One of this many runs has the faults of [`crate::run_seed`].
 const GENERAL_FAULT_SEED_PERIOD: u64 = 4;
 /// `.` sorts before `/`, so the keys of `a` as a file and as a directory are not adjacent.
@@ -292,8 +294,15 @@ fn inject_lease_faults(simulation: &mut Simulation, run: &Run, holders: &[HostId
         let lead_time = simulation.draw_duration(Duration::ZERO..Duration::from_millis(800));
         let earliest = (simulation.now + Duration::from_secs(2) + lead_time).as_nanos() as u64;
         let start = Duration::from_nanos(earliest.next_multiple_of(interval)) - lead_time;
-        simulation.advance_time(start - simulation.now);
+        simulation.advance_time(start - simulation.now - CUT_LINK_DURATION);
         let Some(leader) = simulation.find_leader(run.root.group_key()) else { continue };
+        // That voter can learn of the latest leases only from the votes for it.
+        let voters = simulation.list_voters(run.root.group_key());
+        let voter = *voters.choose(&mut simulation.random).expect("there are voters");
+        if voter != leader && simulation.random.random_bool(0.5) {
+            simulation.cut_link(leader, voter);
+        }
+        simulation.advance_time(CUT_LINK_DURATION);
         let holder = *holders.choose(&mut simulation.random).expect("there are holders");
         let is_one_way = simulation.random.random_bool(0.3);
         match simulation.random.random_range(0..6) {

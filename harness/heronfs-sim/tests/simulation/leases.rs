@@ -1,11 +1,13 @@
 //! Directory leases: a sample of random runs, and how long a holder can delay a writer.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
 use heronfs_proto::ClusterParameters;
-use heronfs_proto::index::{Attributes, Mutation};
+use heronfs_proto::index::{Attributes, Condition, Mutation, Query, Reply};
+use heronfs_proto::path::VolumePath;
 use heronfs_sim::{HostId, SharedLeases, Simulation, run_lease_seed};
 
 use crate::fixture::{Cluster, SECOND, build_path, get_group};
@@ -127,4 +129,75 @@ fn many_readers_of_a_directory_cost_its_writer_one_recall() {
     assert!(duration < idle_duration.mul_f64(1.1), "{duration:?}, and {idle_duration:?} alone");
     assert!(readers.iter().all(|reader| !reader.has_lease.get()));
     cluster.wait_until(4 * SECOND, |_| readers.iter().all(|reader| reader.has_lease.get()));
+}
+
+/// A holder leases only `leased`, sends `build_rename`, and is suspended. Another client's write of
+/// `build_write_path` enters the log behind that rename, which redirects it into `leased`.
+fn check_redirected_write(
+    leased: &str,
+    build_rename: impl Fn(&dyn Fn(&str) -> VolumePath) -> (VolumePath, VolumePath),
+    build_write_path: impl Fn(&dyn Fn(&str) -> VolumePath) -> VolumePath,
+) {
+    let (mut cluster, _) = start_cluster(6, 0);
+    let (client, holder, root) = (cluster.client, cluster.add_client(), build_path(""));
+    let nodes = cluster.run_operation(client, async |io| {
+        let (root, destination) = (build_path(""), build_path("other/file").path.into());
+        let (content, attributes) = Default::default();
+        io.mutate(&root.volume, Mutation::Commit { destination, content, attributes })
+            .await
+            .unwrap();
+        let mut nodes = BTreeMap::new();
+        for name in ["directory", "directory/first", "other", "other/file"] {
+            let query = Query::Stat { path: build_path(name).path, version: None };
+            let Ok(Reply::Entry(entry)) = io.query(&root.volume, query).await else {
+                panic!("{name}")
+            };
+            nodes.insert(name, VolumePath::from_node(entry.node_id()));
+        }
+        nodes
+    });
+    let find_node = |name: &str| nodes[name].clone();
+    let leases = SharedLeases::new(root.volume.clone(), 1, ClusterParameters::default().chunk_size);
+    let (reader, absent_path) = (leases.clone(), find_node(leased).join("absent").unwrap());
+    cluster.run_operation(holder, async move |io| {
+        reader.search_leases(&io, |it, now| it.find_child(now, &absent_path)).await.unwrap();
+    });
+    let ((source, destination), path) = (build_rename(&find_node), build_write_path(&find_node));
+    let (mutation_count, start) = (cluster.counters().mutation_count, cluster.now());
+    let rename = Mutation::Rename { source, destination: destination.into() };
+    cluster.start_operation(holder, async move |io| leases.apply_mutation(&io, rename).await);
+    while cluster.counters().mutation_count == mutation_count {
+        cluster.handle_next_event(start + SECOND);
+    }
+    cluster.suspend_host(holder);
+    cluster.advance_time(SECOND / 1000);
+    let attributes = Attributes { mode: Some(0o600), ..Attributes::default() };
+    let write =
+        Mutation::SetAttributes { path: path.clone(), condition: Condition::Always, attributes };
+    let volume = root.volume.clone();
+    cluster.start_operation(client, async move |io| io.mutate(&volume, write).await.unwrap());
+    cluster.run_operation(client, async move |io| {
+        let query = Query::Stat { path, version: None };
+        while !matches!(io.query(&root.volume, query.clone()).await, Ok(Reply::Entry(it)) if it.mode == 0o600) {}
+    });
+    assert!(cluster.now() - start > SECOND / 2, "the write is visible while the lease is in use");
+}
+
+#[test]
+fn write_behind_the_rename_of_its_file_waits_for_the_holders_of_the_destination() {
+    let join = |path: VolumePath| path.join("file").unwrap();
+    check_redirected_write(
+        "directory",
+        |find_node| (join(find_node("other")), join(find_node("directory"))),
+        |find_node| find_node("other/file"),
+    );
+}
+
+#[test]
+fn write_behind_the_rename_of_its_ancestor_waits_for_the_holders_of_its_directory() {
+    check_redirected_write(
+        "directory/first",
+        |_| (build_path("directory").path, build_path("moved").path),
+        |_| build_path("moved/first").path,
+    );
 }
