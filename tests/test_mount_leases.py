@@ -2,8 +2,10 @@
 
 import errno
 import os
+import shutil
 import stat
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
@@ -123,3 +125,71 @@ def test_files_of_a_directory_with_several_pages_are_listed_and_read(directory, 
         assert not (directory / "tree/file-9999").exists()
         assert sorted(os.listdir(directory / "tree")) == sorted(contents)
     assert {name: (directory / "tree" / name).read_bytes() for name in contents} == contents
+
+
+def create_exclusively(path: Path) -> int:
+    return os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL)
+
+
+def start_run_of_creations(directory: Path) -> None:
+    """Make the mount reserve all names of the new `directory`."""
+    directory.mkdir()
+    for index in range(3):
+        os.close(create_exclusively(directory / f"first-{index}"))
+
+
+@pytest.mark.parametrize("delay_s", [0, 0.5])
+def test_open_file_of_a_run_keeps_its_name_from_another_mount(directory, second_directory, delay_s):
+    start_run_of_creations(directory / "run")
+    descriptor = create_exclusively(directory / "run/pending")
+    time.sleep(delay_s)
+    with expect_errno(errno.EEXIST):
+        create_exclusively(second_directory / "run/pending")
+    os.close(create_exclusively(second_directory / "run/other"))
+    with expect_errno(errno.EEXIST):
+        create_exclusively(directory / "run/other")
+    os.write(descriptor, b"content")
+    os.close(descriptor)
+    assert directory.read_remote("run/pending") == b"content"
+
+
+def test_names_and_directory_of_a_run_are_free_after_their_removal(directory, second_directory):
+    for index, root in enumerate([directory.path, second_directory]):
+        start_run_of_creations(directory / f"run-{index}")
+        descriptor = create_exclusively(directory / f"run-{index}/unlinked")
+        (directory / f"run-{index}/unlinked").unlink()
+        os.close(descriptor)
+        (directory / f"run-{index}/subdirectory").mkdir()
+        shutil.rmtree(root / f"run-{index}")
+    assert os.listdir(directory.path) == []
+
+
+def test_each_name_has_one_exclusive_creator_during_a_run(directory, second_directory):
+    def create_files(run: Path) -> set[str]:
+        names = set()
+        for name in map(str, range(30)):
+            with suppress(FileExistsError):
+                descriptor = create_exclusively(run / name)
+                names.add(name)
+                os.write(descriptor, b"content")
+                os.close(descriptor)
+        return names
+
+    with ThreadPoolExecutor(2) as pool:
+        for run in ("a", "b", "c"):
+            start_run_of_creations(directory / run)
+            own_names, other_names = pool.map(create_files, [directory / run, second_directory / run])
+            assert not own_names & other_names
+            assert len(own_names | other_names) == 30
+
+
+def test_prefetched_sibling_is_not_served_after_its_replacement(directory, tmp_path):
+    contents = {f"{index:02}": os.urandom(1 + index * 9000) for index in range(30)}
+    for name, content in contents.items():
+        (tmp_path / name).write_bytes(content)
+    directory.cluster.run("put", "-r", tmp_path, f"{directory.remote_path}/tree")
+    for name in contents:
+        if name == "20":
+            contents["21"] = b"replaced"
+            directory.write_remote("tree/21", contents["21"])
+        assert (directory / "tree" / name).read_bytes() == contents[name]

@@ -21,6 +21,7 @@ use crate::error::expect_reply;
 use crate::leases::Leases;
 use crate::lock::{LockSessions, VolumeFences};
 use crate::progress::Progress;
+use crate::read::SiblingPrefetches;
 use crate::sequence::{MutateCall, SegmentCopies};
 use crate::shared_lookups::SharedLookups;
 use crate::unsettled_requests::UnsettledRequests;
@@ -47,6 +48,7 @@ struct SharedState {
     exchange: CachedExchange,
     leases: Mutex<Leases>,
     shared_lookups: SharedLookups,
+    sibling_prefetches: SiblingPrefetches,
     lock_sessions: LockSessions,
     volume_fences: VolumeFences,
     unsettled_requests: UnsettledRequests,
@@ -106,6 +108,7 @@ impl Client {
             pool,
             leases: Mutex::default(),
             shared_lookups: SharedLookups::default(),
+            sibling_prefetches: SiblingPrefetches::default(),
             lock_sessions: LockSessions::default(),
             volume_fences: VolumeFences::default(),
             unsettled_requests: UnsettledRequests::default(),
@@ -272,6 +275,7 @@ impl Client {
         mutations.splice(..0, lock_ids.iter().copied().map(Mutation::RequireLock));
         // A peer closes the connection on a far larger request, which would be retried in vain.
         check_request_size(mutations.len(), measure_encoded_size(&mutations))?;
+        self.release_blocking_names(group, &mutations).await;
         self.settle_requests(group.clone()).await?;
         let own_write = self.start_own_write(group, &mutations);
         let nonce = own_write.as_ref().map_or_else(rand::random, |write| write.get_nonce());
@@ -342,6 +346,10 @@ impl Client {
 
     pub(crate) fn shared_lookups(&self) -> &SharedLookups {
         &self.shared.shared_lookups
+    }
+
+    pub(crate) fn sibling_prefetches(&self) -> &SiblingPrefetches {
+        &self.shared.sibling_prefetches
     }
 
     pub(crate) fn write_state(&self) -> &WriteState {

@@ -157,8 +157,17 @@ impl Client {
         path: &RemotePath,
         options: WriteOptions,
     ) -> Result<Entry> {
-        let (destination, attributes) = (options.build_destination(path), options.attributes);
-        self.mutate_entry(path, Mutation::CreateDirectory { destination, attributes }).await
+        let is_new = options.condition == Condition::Absent;
+        let build_mutation =
+            |destination, attributes| Mutation::CreateDirectory { destination, attributes };
+        let entry = self.create_entry(path, options, build_mutation).await?;
+        if is_new {
+            self.record_created_directory(RemotePath::from_node(
+                path.volume.clone(),
+                entry.node_id(),
+            ));
+        }
+        Ok(entry)
     }
 
     /// Creates a symbolic link whose text is `target`.
@@ -168,8 +177,27 @@ impl Client {
         target: String,
         options: WriteOptions,
     ) -> Result<Entry> {
-        let (destination, attributes) = (options.build_destination(path), options.attributes);
-        self.mutate_entry(path, Mutation::CreateSymlink { destination, target, attributes }).await
+        let build_mutation =
+            |destination, attributes| Mutation::CreateSymlink { destination, target, attributes };
+        self.create_entry(path, options, build_mutation).await
+    }
+
+    /// An exclusive creation uses this client's reservation of all names, which would otherwise end.
+    async fn create_entry(
+        &self,
+        path: &RemotePath,
+        mut options: WriteOptions,
+        build_mutation: impl FnOnce(Destination, Attributes) -> Mutation,
+    ) -> Result<Entry> {
+        let is_exclusive = options.condition == Condition::Absent;
+        let reservation = is_exclusive.then(|| self.reserve_name_locally(path)).flatten();
+        options.condition = reservation.as_ref().map_or(options.condition, |it| it.condition());
+        let mutation = build_mutation(options.build_destination(path), options.attributes);
+        let result = self.mutate_entry(path, mutation).await;
+        if let Some(reservation) = reservation.filter(|_| result.is_err()) {
+            reservation.release().await;
+        }
+        result
     }
 
     /// Changes the attributes of the entry at `path`, which keeps its version.

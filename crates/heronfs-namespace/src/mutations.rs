@@ -77,6 +77,12 @@ impl WritableState<'_> {
             Mutation::ReleaseName { path, reservation_id } => {
                 self.release_name(path, *reservation_id).and(DONE)
             }
+            Mutation::ReserveAllNames { directory, reservation_id } => {
+                self.reserve_all_names(directory, *reservation_id).and(DONE)
+            }
+            Mutation::ReleaseAllNames { directory, reservation_id } => {
+                self.release_all_names(directory, *reservation_id).and(DONE)
+            }
             Mutation::OpenLockSession => self.open_lock_session(owner).map(Outcome::LockSession),
             Mutation::SetLock { lock_id, mode, sequence } => {
                 self.set_lock(owner, *lock_id, *mode, *sequence).map(Outcome::LockSet)

@@ -5,22 +5,26 @@
 
 use std::time::Duration;
 
+use heronfs_proto::Identity;
 use heronfs_proto::index::{
     Condition, DIRECTORY_RESERVATION_PREFIX, Destination, IndexError, IndexRequest, Mutation,
-    NAME_RESERVATION_TIMEOUT, ReservationId, VersionId,
+    NAME_RESERVATION_TIMEOUT, NodeId, RemoveMode, ReservationId, VersionId,
 };
 use heronfs_proto::path::VolumePath;
 use serde::{Deserialize, Serialize};
 
-use crate::Command;
 use crate::error::{Result, StorageError, check_argument, split_failure};
 use crate::keys;
 use crate::records::IndexTime;
 use crate::state::{State, Table, WritableState};
 use crate::tree::Location;
+use crate::{Command, ReplayRules};
 
 /// A client that was suspended for up to this long can still commit, unless its name was taken.
 pub(crate) const RECORD_LIFETIME: Duration = Duration::from_secs(7 * 86_400);
+
+/// The name under which the reservation of all names of a directory is stored.
+const ALL_NAMES: &str = "";
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct NameReservation {
@@ -34,24 +38,6 @@ impl NameReservation {
     }
 }
 
-/// Returns the path that `mutation` requires to be [`Condition::Absent`].
-fn get_exclusive_path(mutation: &Mutation) -> Option<&VolumePath> {
-    let (path, condition) = match mutation {
-        Mutation::ReserveName { path, condition, .. } => (path, condition),
-        Mutation::Commit { destination, .. }
-        | Mutation::Splice { destination, .. }
-        | Mutation::CreateDirectory { destination, .. }
-        | Mutation::CreateSymlink { destination, .. }
-        | Mutation::Rename { destination, .. }
-        | Mutation::Copy { destination, .. }
-        | Mutation::CompleteMultipart { destination, .. } => {
-            (&destination.path, &destination.condition)
-        }
-        _ => return None,
-    };
-    (*condition == Condition::Absent).then_some(path)
-}
-
 impl<T: Table> State<T> {
     pub fn takes_expired_reservation(
         &self,
@@ -62,7 +48,7 @@ impl<T: Table> State<T> {
             return Ok(false);
         };
         let clock = self.header.project_clock(command);
-        for path in mutations.iter().filter_map(get_exclusive_path) {
+        for path in mutations.iter().filter_map(Mutation::get_exclusive_path) {
             let reservation = split_failure(self.find_name_reservation(path))?.unwrap_or_default();
             if reservation
                 .is_some_and(|reservation| has_unapplied_skip || reservation.has_timed_out(clock))
@@ -103,9 +89,69 @@ impl<T: Table> State<T> {
         let path = self.resolve_anchor(path)?;
         let location = self.descend(&path)?;
         let (directory, name) = location.split_name()?;
-        match self.get(&keys::name_reservation(directory, name))? {
+        match self.find_covering_reservation(directory, name)? {
             Some(_) if location.path != *path || self.find_node(&location)?.is_some() => Ok(None),
             reservation => Ok(reservation),
+        }
+    }
+
+    /// Returns the reservation of `name`, or else that of all names in `directory`.
+    fn find_covering_reservation(
+        &self,
+        directory: VersionId,
+        name: &str,
+    ) -> Result<Option<NameReservation>> {
+        match self.get(&keys::name_reservation(directory, name))? {
+            None if !name.starts_with(DIRECTORY_RESERVATION_PREFIX) => {
+                Ok(self.get(&keys::name_reservation(directory, ALL_NAMES))?)
+            }
+            reservation => Ok(reservation),
+        }
+    }
+
+    fn has_all_names_reserved(&self, directory: VersionId) -> Result<bool> {
+        let reservation = self.get(&keys::name_reservation(directory, ALL_NAMES))?;
+        Ok(reservation.is_some_and(|reservation| !reservation.has_timed_out(self.header.clock)))
+    }
+
+    /// Returns a directory of which `mutation` depends on the names that are in use, while all are reserved.
+    fn find_blocking_directory(
+        &self,
+        identity: &Identity,
+        mutation: &Mutation,
+    ) -> Result<Option<VersionId>> {
+        if let Some(path) = mutation.get_exclusive_path() {
+            let path = self.resolve_anchor(path)?;
+            let location = self.descend(&path)?;
+            let (directory, _) = location.split_name()?;
+            if self.has_all_names_reserved(directory)?
+                && location.path == *path
+                && self.find_node(&location)?.is_none()
+            {
+                return self.authorize_mutation(identity, mutation).map(|()| Some(directory));
+            }
+        }
+        let removed_path = match mutation {
+            Mutation::Remove { mode: RemoveMode::File | RemoveMode::Recursive, .. } => {
+                return Ok(None);
+            }
+            Mutation::Remove { path, .. } => path,
+            Mutation::Rename { destination, .. } => &destination.path,
+            _ => return Ok(None),
+        };
+        let entry = self.resolve_path(removed_path)?.1.entry;
+        self.authorize_mutation(identity, mutation)?;
+        let is_blocking =
+            self.is_empty_directory(&entry)? && self.has_all_names_reserved(entry.version)?;
+        Ok(is_blocking.then_some(entry.version))
+    }
+
+    /// Returns the directory at `path`, which is not in a snapshot.
+    fn resolve_live_directory(&self, path: &VolumePath) -> Result<VersionId> {
+        let entry = self.resolve_path(path)?.1.entry;
+        match entry.is_directory() && !entry.version.is_in_snapshot() {
+            true => Ok(entry.version),
+            false => Err(self.refuse(IndexError::NotADirectory, path)),
         }
     }
 }
@@ -124,7 +170,60 @@ impl WritableState<'_> {
         let destination =
             Destination { path: path.clone(), condition, create_parents: false, open_file: None };
         let (location, _) = self.prepare_destination(&destination)?;
-        let ((directory, name), renewed) = (location.split_name()?, self.header.clock);
+        let (directory, name) = location.split_name()?;
+        self.put_name_reservation(directory, name, id)
+    }
+
+    pub fn reserve_all_names(&mut self, path: &VolumePath, id: ReservationId) -> Result<()> {
+        let directory = self.resolve_live_directory(path)?;
+        // One that has timed out counts too, because its owner can still commit.
+        let prefix = keys::name_reservation(directory, DIRECTORY_RESERVATION_PREFIX);
+        for item in self.scan(keys::name_reservations(directory), &[])? {
+            if !item?.0.bytes.starts_with(&prefix.bytes) {
+                return Err(self.refuse(IndexError::AlreadyExists, path));
+            }
+        }
+        self.put_name_reservation(directory, ALL_NAMES, id)
+    }
+
+    pub fn release_all_names(&mut self, path: &VolumePath, id: ReservationId) -> Result<()> {
+        let directory = self.resolve_live_directory(path)?;
+        match self.get(&keys::name_reservation(directory, ALL_NAMES))?.filter(|it| it.id == id) {
+            Some(reservation) => {
+                self.delete_name_reservation(reservation.renewed, directory, ALL_NAMES)
+            }
+            None => Err(self.refuse(IndexError::AlreadyExists, path)),
+        }
+    }
+
+    /// Returns the error of `mutations` if they must wait for a release of all names. The lease of its
+    /// owner is then recalled.
+    pub fn hold_back_mutations(
+        &mut self,
+        identity: &Identity,
+        mutations: &[Mutation],
+    ) -> Result<Option<IndexError>, StorageError> {
+        for mutation in mutations.iter().filter(|_| self.rules >= ReplayRules::LEVEL_3) {
+            if let Ok(Some(directory)) =
+                split_failure(self.find_blocking_directory(identity, mutation))?
+            {
+                self.changes.directories.insert(NodeId(directory.0));
+                return Ok(Some(IndexError::Unavailable(format!(
+                    "another client is creating files in the directory; if it has failed, its \
+                     reservation ends within {NAME_RESERVATION_TIMEOUT:?}"
+                ))));
+            }
+        }
+        Ok(None)
+    }
+
+    fn put_name_reservation(
+        &mut self,
+        directory: VersionId,
+        name: &str,
+        id: ReservationId,
+    ) -> Result<()> {
+        let renewed = self.header.clock;
         self.put(keys::name_reservation(directory, name), &NameReservation { id, renewed })?;
         let item = (renewed, (directory, name.to_owned()));
         Ok(self.put(keys::name_reservation_item(renewed, directory, name), &item)?)
@@ -155,7 +254,19 @@ impl WritableState<'_> {
         };
         let (directory, name) = location.split_name()?;
         match self.get(&keys::name_reservation(directory, name))? {
-            None if expected_id.is_none() => Ok(()),
+            None => {
+                let is_met = match (self.find_covering_reservation(directory, name)?, expected_id) {
+                    (all_names, None) => {
+                        all_names.is_none_or(|it| it.has_timed_out(self.header.clock))
+                    }
+                    (all_names, Some(id)) => all_names.is_some_and(|it| it.id == id),
+                };
+                if is_met {
+                    Ok(())
+                } else {
+                    Err(self.refuse(IndexError::AlreadyExists, &location.path))
+                }
+            }
             Some(reservation @ NameReservation { id, renewed })
                 if expected_id
                     .map_or(reservation.has_timed_out(self.header.clock), |expected_id| {

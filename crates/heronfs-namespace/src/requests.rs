@@ -100,6 +100,12 @@ impl WritableState<'_> {
             }
             // A refusal is stored too: a delayed duplicate must not succeed after a later grant.
             IndexRequest::Mutate { request_id, mutations } => {
+                // Without an outcome, a repeat of the request can still be applied.
+                if let Some(error) = self.hold_back_mutations(identity, mutations)?
+                    && self.find_outcome(identity.key_id, *request_id)?.is_none()
+                {
+                    return Ok(Err(error));
+                }
                 self.run_once(identity.key_id, *request_id, |state| {
                     Ok(Ok(Reply::Outcomes(state.apply_batch(identity, mutations)?)))
                 })

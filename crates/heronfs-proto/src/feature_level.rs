@@ -41,6 +41,8 @@ fn is_level_3_request(request: &IndexRequest) -> bool {
                     | Mutation::DeleteSnapshot { .. }
                     | Mutation::SetProtection { .. }
                     | Mutation::Purge { .. }
+                    | Mutation::ReserveAllNames { .. }
+                    | Mutation::ReleaseAllNames { .. }
             )
         }),
         request => matches!(request, IndexRequest::Upload(UploadRequest::BeginPacked { .. })),

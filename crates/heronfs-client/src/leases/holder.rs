@@ -382,6 +382,22 @@ impl LeaseHolder {
         Ok(Page { next: last_key.or(cursor).map(str::to_owned), items })
     }
 
+    /// Returns the directory of the cached file `node_id`, and up to `count` children that follow it.
+    pub(super) fn list_siblings(
+        &self,
+        node_id: NodeId,
+        count: usize,
+    ) -> Option<(NodeId, Vec<Arc<Child>>)> {
+        let (parent, name) = self.directories.find_location(node_id)?;
+        let children = self.directories.find_directory(parent)?.iter_children(name);
+        Some((parent, children.take(count).map(|(_, child)| child.clone()).collect()))
+    }
+
+    /// Returns a number that changes when the lease on the directory `node_id` is recalled or evicted.
+    pub(super) fn find_lease_number(&self, node_id: NodeId) -> Option<u64> {
+        Some(self.directories.find_directory(node_id)?.lease_number)
+    }
+
     fn find_directory_entry(&mut self, now: BootTime, node_id: NodeId) -> Result<Entry, Miss> {
         self.directories.mark_used(now, node_id);
         match self.directories.find_directory(node_id).and_then(|it| it.entry.clone()) {

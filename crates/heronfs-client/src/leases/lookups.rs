@@ -1,10 +1,12 @@
 //! The reads that directory leases can answer. `None` means that the index must be asked.
 
-use heronfs_proto::BootTime;
-use heronfs_proto::index::{Entry, IndexError, Page};
-use heronfs_proto::path::RemotePath;
+use std::sync::Arc;
 
-use super::directories::build_key;
+use heronfs_proto::BootTime;
+use heronfs_proto::index::{Entry, IndexError, NodeId, Page};
+use heronfs_proto::path::{Name, RemotePath};
+
+use super::directories::{Child, build_key};
 use super::holder::{LeaseHolder, Miss};
 use crate::{Client, File, Result};
 
@@ -66,6 +68,37 @@ impl Client {
         let result =
             self.search_path(path, |holder, now| holder.find_opened(now, &path.path)).await?;
         Some(result.map(|(time, opened)| self.build_file(path, opened, time)))
+    }
+
+    /// See [`LeaseHolder::list_siblings`]. They may have changed since.
+    pub(crate) fn list_leased_siblings(
+        &self,
+        volume: &Name,
+        node_id: NodeId,
+        count: usize,
+    ) -> Option<(NodeId, Vec<Arc<Child>>)> {
+        self.peek_leases(volume, |holder, _| Ok(holder.list_siblings(node_id, count)))?
+    }
+
+    /// Opens `child` for a prefetch. The read that uses its bytes must have a lease on its version.
+    pub(crate) fn open_leased_child(&self, path: &RemotePath, child: &Child) -> Option<File> {
+        let now = BootTime::now();
+        Some(self.build_file(path, child.build_opened(now)?, now))
+    }
+
+    /// See [`LeaseHolder::find_lease_number`]. `directory` is the path of a node.
+    pub(crate) fn find_lease_number(&self, directory: &RemotePath) -> Option<u64> {
+        self.peek_leases(&directory.volume, |it, _| {
+            Ok(it.find_lease_number(directory.path.anchor()))
+        })?
+    }
+
+    /// Returns the number of the lease on the anchor of `path`, if leases show that `path` has no entry.
+    pub(crate) fn find_lease_of_absent_name(&self, path: &RemotePath) -> Option<u64> {
+        self.peek_leases(&path.volume, |holder, now| {
+            let is_absent = holder.find_child(now, &path.path)?.is_none();
+            Ok(holder.find_lease_number(path.path.anchor()).filter(|_| is_absent))
+        })?
     }
 
     /// Returns the answer of `find` and its time. One query is faster than a lease for each of several

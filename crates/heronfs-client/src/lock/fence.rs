@@ -116,7 +116,13 @@ async fn validate_locks(records: &[Arc<FenceRecord>]) -> Result<()> {
 
 /// Returns whether `mutation` changes only a reservation, which a lost lock must not block.
 fn is_exempt(mutation: &Mutation) -> bool {
-    matches!(mutation, Mutation::ReserveName { .. } | Mutation::ReleaseName { .. })
+    matches!(
+        mutation,
+        Mutation::ReserveName { .. }
+            | Mutation::ReleaseName { .. }
+            | Mutation::ReserveAllNames { .. }
+            | Mutation::ReleaseAllNames { .. }
+    )
 }
 
 impl Client {

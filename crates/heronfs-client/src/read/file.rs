@@ -194,6 +194,12 @@ impl File {
             return Ok(Vec::new());
         }
         let read_all = async {
+            if let Some(bytes) = self.read_prefetched_range(&range).await {
+                let offsets = (0..bytes.len()).step_by(BLOCK_BYTES);
+                return Ok(offsets
+                    .map(|it| bytes.slice(it..bytes.len().min(it + BLOCK_BYTES)))
+                    .collect());
+            }
             let run_read =
                 self.read_ahead.lock().record_read(&self.version, range.clone(), cached_bytes);
             let pieces = run_read.as_ref().and_then(RunRead::get_pieces);

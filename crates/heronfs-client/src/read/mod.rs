@@ -9,6 +9,7 @@ mod profile;
 mod read_ahead;
 mod run_stream;
 mod scan;
+mod siblings;
 mod stream;
 mod stream_rate;
 
@@ -28,6 +29,7 @@ pub use self::cache::PrivateCache;
 pub use self::file::File;
 use self::read_ahead::Prefetch;
 pub use self::run_stream::preload::Preload;
+pub(crate) use self::siblings::SiblingPrefetches;
 pub use self::stream::{ReadStream, has_same_content};
 use crate::error::expect_reply;
 use crate::{Client, ClientConfig, Result, Sharing};

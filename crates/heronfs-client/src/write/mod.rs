@@ -9,6 +9,7 @@ mod chunk_buffer;
 mod chunk_sender;
 mod commit;
 mod directory_reservation;
+mod exclusive_directories;
 mod local_file;
 mod lookahead;
 mod name_reservation;
@@ -42,6 +43,7 @@ pub(crate) struct WriteState {
     chunk_buffers: BufferPool,
     spare_blobs: allocation::SpareBlobs,
     pub directory_reservations: directory_reservation::DirectoryReservations,
+    exclusive_directories: exclusive_directories::ExclusiveDirectories,
 }
 
 impl WriteState {
@@ -52,6 +54,7 @@ impl WriteState {
             chunk_buffers: BufferPool::default(),
             spare_blobs: allocation::SpareBlobs::default(),
             directory_reservations: Default::default(),
+            exclusive_directories: Default::default(),
         }
     }
 }

@@ -8,9 +8,10 @@ use heronfs_proto::path::RemotePath;
 use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::exclusive_directories::PendingName;
 use crate::{Client, Error, Result};
 
-const RENEWAL_INTERVAL: Duration = NAME_RESERVATION_TIMEOUT.checked_div(6).unwrap();
+pub(super) const RENEWAL_INTERVAL: Duration = NAME_RESERVATION_TIMEOUT.checked_div(6).unwrap();
 /// A release continues in the background after this long.
 const RELEASE_WAIT: Duration = Duration::from_secs(1);
 
@@ -23,20 +24,38 @@ pub struct NameReservation {
     path: RemotePath,
     id: ReservationId,
     renewal: AbortOnDropHandle<()>,
+    /// Present if the name was taken under a reservation of all names.
+    pending_name: Option<PendingName>,
 }
 
 impl Client {
     /// Reserves the name `path`. Fails with `AlreadyExists` if it exists or is reserved.
     pub async fn reserve_name(&self, path: &RemotePath) -> Result<NameReservation> {
+        if let Some(name) = self.reserve_name_in_run(path).await {
+            return Ok(self.start_renewal(path, name.id(), Some(name)));
+        }
         let id = ReservationId(rand::random());
         let result = self.send_reservation(path, Condition::Absent, id).await;
         if let Err(Error::OutcomeUnknown(_)) = result {
             self.spawn_cleanup(self.clone().release_name(path.clone(), id));
         }
-        result?;
+        result.map(|()| self.start_renewal(path, id, None))
+    }
+
+    /// Like [`Self::reserve_name`], if that needs no request.
+    pub(crate) fn reserve_name_locally(&self, path: &RemotePath) -> Option<NameReservation> {
+        self.take_reserved_name(path).map(|name| self.start_renewal(path, name.id(), Some(name)))
+    }
+
+    fn start_renewal(
+        &self,
+        path: &RemotePath,
+        id: ReservationId,
+        pending_name: Option<PendingName>,
+    ) -> NameReservation {
         let renewal = tokio::spawn(self.clone().renew_reservation(path.clone(), id));
         let renewal = AbortOnDropHandle::new(renewal);
-        Ok(NameReservation { client: self.clone(), path: path.clone(), id, renewal })
+        NameReservation { client: self.clone(), path: path.clone(), id, renewal, pending_name }
     }
 
     async fn send_reservation(
@@ -75,6 +94,11 @@ impl NameReservation {
     /// Frees the name. During an outage it returns early, and the name is freed later.
     pub async fn release(&self) {
         self.renewal.abort();
+        if let Some(name) = &self.pending_name
+            && tokio::time::timeout(RELEASE_WAIT, name.withdraw()).await == Ok(true)
+        {
+            return;
+        }
         let (sender, receiver) = oneshot::channel();
         let release = self.client.clone().release_name(self.path.clone(), self.id);
         self.client.spawn_cleanup(release.map(|()| _ = sender.send(())));

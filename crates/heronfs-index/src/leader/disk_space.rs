@@ -52,6 +52,7 @@ fn get_required_level(request: &IndexRequest) -> AcceptedWrites {
         | Mutation::Revoke { .. } => AcceptedWrites::None,
         Mutation::ReserveName { condition: Condition::Reserved(_), .. }
         | Mutation::ReleaseName { .. }
+        | Mutation::ReleaseAllNames { .. }
         | Mutation::RequireLock(_) => AcceptedWrites::None,
         Mutation::Remove { .. } | Mutation::AbortMultipart { .. } => AcceptedWrites::Removals,
         // Readers take locks too.

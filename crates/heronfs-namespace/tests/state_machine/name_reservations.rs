@@ -134,3 +134,71 @@ fn directory_with_an_uncommitted_exclusive_file_is_not_empty() {
         group.apply_mutation(removal).unwrap();
     }
 }
+
+/// Returns a volume in which all names of the empty directory `new` are reserved with the ID 1.
+fn reserve_all_names() -> Group {
+    let mut group = Group::create_volume();
+    let (destination, attributes) = (parse_path("new").into(), Attributes::default());
+    group.apply_mutation(Mutation::CreateDirectory { destination, attributes }).unwrap();
+    assert!(try_mutation(&mut group, build_full_reservation(1)));
+    group
+}
+
+fn build_full_reservation(id: u64) -> Mutation {
+    Mutation::ReserveAllNames { directory: parse_path("new"), reservation_id: ReservationId(id) }
+}
+
+fn build_full_release(id: u64) -> Mutation {
+    Mutation::ReleaseAllNames { directory: parse_path("new"), reservation_id: ReservationId(id) }
+}
+
+#[test]
+fn reservation_of_all_names_holds_back_other_requests_without_an_outcome() {
+    let (group, [pending, other]) = (&mut reserve_all_names(), ["new/a", "new/b"].map(parse_path));
+    assert!(!try_mutation(group, build_full_reservation(2)));
+    assert!(!try_mutation(group, build_full_release(2)));
+    let mutations = [
+        build_reservation(&pending, Condition::Absent, 2),
+        build_remove("new", RemoveMode::EmptyDirectory),
+        build_conditional_commit(&other, Condition::Absent),
+    ];
+    let requests = mutations.map(|mutation| IndexRequest::Mutate {
+        request_id: group.create_request_id(),
+        mutations: vec![mutation],
+    });
+    for request in requests.clone() {
+        assert!(matches!(group.apply_request(request), Err(IndexError::Unavailable(_))));
+    }
+    let random_name = parse_path(&format!("new/{DIRECTORY_RESERVATION_PREFIX}0"));
+    assert!(try_mutation(group, build_reservation(&random_name, Condition::Absent, 3)));
+    assert!(try_mutation(group, build_reservation(&pending, build_condition(1), 1)));
+    assert!(try_mutation(group, build_full_release(1)));
+    let results = requests.map(|request| match group.apply_request(request) {
+        Ok(Reply::Outcomes(outcomes)) => outcomes[0].is_ok(),
+        result => panic!("{result:?}"),
+    });
+    assert_eq!(results, [false, false, true]);
+    assert!(!try_mutation(group, build_full_reservation(2)));
+    assert!(try_mutation(group, build_conditional_commit(&pending, build_condition(1))));
+    assert!(!try_mutation(
+        group,
+        build_conditional_commit(&parse_path("new/c"), build_condition(1))
+    ));
+}
+
+#[test]
+fn timeout_of_all_names_fails_only_the_commits_of_the_names_that_were_taken() {
+    let (group, [taken, kept]) = (&mut reserve_all_names(), ["new/a", "new/b"].map(parse_path));
+    group.advance_time(NAME_RESERVATION_TIMEOUT);
+    assert!(try_mutation(group, build_reservation(&taken, Condition::Absent, 2)));
+    assert!(!try_mutation(group, build_conditional_commit(&taken, build_condition(1))));
+    assert!(try_mutation(group, build_conditional_commit(&kept, build_condition(1))));
+    assert!(!try_mutation(group, build_conditional_commit(&kept, build_condition(1))));
+}
+
+#[test]
+fn batch_cannot_move_a_directory_past_the_reservation_of_its_names() {
+    let commit = build_conditional_commit(&parse_path("moved/a"), Condition::Absent);
+    let results = reserve_all_names().apply_batch(vec![build_rename("new", "moved"), commit]);
+    assert!(matches!(results[..], [Ok(_), Err(IndexError::AlreadyExists(_))]), "{results:?}");
+}

@@ -192,6 +192,8 @@ impl Mutation {
             | Self::Purge { .. }
             | Self::ReserveName { .. }
             | Self::ReleaseName { .. }
+            | Self::ReserveAllNames { .. }
+            | Self::ReleaseAllNames { .. }
             | Self::OpenLockSession
             | Self::SetLock { .. }
             | Self::RequireLock(_)

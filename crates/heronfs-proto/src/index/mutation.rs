@@ -292,6 +292,40 @@ pub enum Mutation {
     /// same bytes in the same stored order. The error is `NoSuchBlob` if that blob is dead or replaced.
     /// Administrators only. From feature level 3.
     ReplaceBlob { blob_id: crate::BlobId, manifest: BlobManifest },
+
+    /// Reserves every name in `directory` for [`super::NAME_RESERVATION_TIMEOUT`], unless one is reserved.
+    /// [`Condition::Reserved`] then holds for any name that has no reservation of its own. A request with
+    /// [`Condition::Absent`] there, or that removes the directory, is `Unavailable`. From feature level 3.
+    ReserveAllNames { directory: VolumePath, reservation_id: ReservationId },
+    /// Ends a `ReserveAllNames`. If it has ended, the error is `AlreadyExists`. From feature level 3.
+    ReleaseAllNames { directory: VolumePath, reservation_id: ReservationId },
+}
+
+impl Mutation {
+    /// Returns the path that this mutation requires to be [`Condition::Absent`], unless it is the random
+    /// name of a [`super::DIRECTORY_RESERVATION_PREFIX`].
+    pub fn get_exclusive_path(&self) -> Option<&VolumePath> {
+        let (path, condition) = match self {
+            Self::ReserveName { path, .. }
+                if path.file_name()?.starts_with(super::DIRECTORY_RESERVATION_PREFIX) =>
+            {
+                return None;
+            }
+            Self::ReserveName { path, condition, .. } => (path, condition),
+            Self::Commit { destination, .. }
+            | Self::Splice { destination, .. }
+            | Self::CreateDirectory { destination, .. }
+            | Self::CreateSymlink { destination, .. }
+            | Self::SetMarker { destination, .. }
+            | Self::Rename { destination, .. }
+            | Self::Copy { destination, .. }
+            | Self::CompleteMultipart { destination, .. } => {
+                (&destination.path, &destination.condition)
+            }
+            _ => return None,
+        };
+        (*condition == Condition::Absent).then_some(path)
+    }
 }
 
 /// The successful result of a [`Mutation`].
