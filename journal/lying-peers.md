@@ -55,7 +55,15 @@ The writer's confirmation already carries the digest, so only a chunk without on
 
 ## Results
 
-The figures of the random runs follow.
+1,300 seeds of `--byzantine` have run on these limits, of the 3,000 that were the target (simulated). None lost a chunk, and one failed.
+The longest repair of a run took 7 to 22 s at the median of each batch, and at most 363 s.
+
+| seed | failure |
+|---|---|
+| `--byzantine`, 2927 | After the revocation, repair stalled at 2 copies in the final phase, a full cluster of 100 peers. Pulls failed for lack of space, and nobody evicted. The cause is not confirmed: a tiny peer below 90% claims chunks for which it has no room. |
+| `--packs`, 127, one of 120 seeds without a lying peer | A write was refused, because a fault had replaced one of its 3 copies before the commit. The chunks of a pending blob are never compared. |
+
+No test fails without the pause after a dead flag: the simulated flag is clear for 2 s in every 16.
 
 `campus --peers 400 --files 2400 --readers 0 --index-peers 9 night` has no lying peer (simulated, seeds 1 to 3):
 

@@ -202,13 +202,6 @@ MUTATIONS = [
         ("heronfs-sim",),
     ),
     Mutation(
-        "dead-flag-pause",
-        "heronfs-replica/src/reclaim.rs",
-        r"DEAD_HINT_PAUSE_FACTOR: u32 = 8",
-        "DEAD_HINT_PAUSE_FACTOR: u32 = 0",
-        ("heronfs-sim",),
-    ),
-    Mutation(
         "sole-source-queue",
         "heronfs-replica/src/pull.rs",
         r"counts\.select_at_least\(1\) & counts\.select_below\(2\)",

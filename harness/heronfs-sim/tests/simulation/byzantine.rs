@@ -47,7 +47,17 @@ fn endless_snapshots_do_not_stop_repair() {
 
 #[test]
 fn repeated_dead_flags_do_not_stop_repair() {
-    check_repair(&[DeadFlags]);
+    let (mut cluster, files) = start_cluster(1, 1);
+    let chunk_id = get_first_chunk(files[0]);
+    (0..3).for_each(|_| cluster.destroy_copies_of_holder(&files, chunk_id));
+    cluster.compromise_peer(BYZANTINE_ID, &[DeadFlags]);
+    cluster.advance_time(30 * SECOND);
+    for _ in 0..8 {
+        cluster.advance_time(7 * SECOND);
+        cluster.destroy_copies_of_holder(&files, chunk_id);
+        let repair_time = cluster.wait_for_honest_copies(&files, 2);
+        assert!(repair_time < 8 * SECOND, "a repair took {repair_time:?}");
+    }
 }
 
 #[test]
@@ -153,18 +163,20 @@ fn uploaded_chunks_with_other_content_are_compared_and_deleted() {
     cluster.advance_time(400 * SECOND);
     assert_eq!(cluster.counters().hash_query_count, 0, "the writer has confirmed each upload");
     let chunk_id = get_first_chunk(files[0]);
-    let host_ids = cluster.list_other_peers(&cluster.list_file_holders(files[0]));
-    // No other peer has the second chunk, as if its upload had only begun. With 6 copies nobody pulls it.
-    for (chunk_id, copy_count, max_seconds) in
-        [(chunk_id, 1, 2), (ChunkId { index: 2, ..chunk_id }, 6, 340)]
-    {
-        let count_deletions = |simulation: &Simulation| {
-            simulation.get_core(host_ids[0]).unwrap().counters().corrupt_chunk_count
-        };
-        let deletion_count = count_deletions(&cluster);
-        host_ids[..copy_count].iter().for_each(|&it| cluster.upload_other_content(it, chunk_id));
-        cluster.wait_until(max_seconds * SECOND, |it| count_deletions(it) > deletion_count);
-    }
+    let holders = cluster.list_file_holders(files[0]);
+    let other_id = cluster.list_other_peers(&holders)[0];
+    let upload_and_wait = |cluster: &mut Cluster, host_ids: &[HostId], chunk_id, timeout| {
+        let count_deletions =
+            |it: &Simulation| it.get_core(host_ids[0]).unwrap().counters().corrupt_chunk_count;
+        host_ids.iter().for_each(|&it| cluster.upload_other_content(it, chunk_id));
+        cluster.wait_until(timeout, |it| count_deletions(it) > 0);
+    };
+    // No other peer has this chunk, as if its upload had only begun. With 6 copies nobody pulls or drops it.
+    upload_and_wait(&mut cluster, &holders, ChunkId { index: 2, ..chunk_id }, 340 * SECOND);
+    cluster.advance_time(10 * SECOND);
+    cluster.kill_peer(holders[0]);
+    cluster.advance_time(SECOND);
+    upload_and_wait(&mut cluster, &[other_id], chunk_id, SECOND / 2);
 }
 
 #[test]
