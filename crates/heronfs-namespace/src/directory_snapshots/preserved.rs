@@ -15,6 +15,10 @@ use crate::keys::Key;
 use crate::state::{State, Table, WritableState};
 use crate::tree::Location;
 
+/// A command so releases about 100 entries. Each write waits for a few commands, and nobody waits for
+/// the release.
+const RELEASE_WORK_UNITS: usize = 8;
+
 /// The snapshots that were created while an entry had one name and one state.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Lifetime {
@@ -153,7 +157,7 @@ impl WritableState<'_> {
         while self.work_budget > 0
             && let Some((queue_key, deleted)) = self.get_first(keys::deleted_snapshots())?
         {
-            self.spend_work(1);
+            self.spend_work(RELEASE_WORK_UNITS);
             let Some((owner_key, name)) = self.get_first(keys::owned_entries(deleted))? else {
                 self.delete(queue_key)?;
                 continue;

@@ -25,30 +25,25 @@ pub async fn run(
 ) -> anyhow::Result<()> {
     let client = context.connect().await?;
     let mut output = context.open_output();
-    let mut print_version = |path: VolumePath,
-                             entry: &Entry,
-                             retired: Option<UnixTime>,
-                             retired_by: Option<&str>| {
-        let (path, retired) = (remote.with_path(path), retired.map(format_time));
-        let mut record = describe_entry(&path, entry);
-        record["current"] = retired.is_none().into();
-        record["retired"] = retired.clone().into();
-        record["retired_by"] = retired_by.into();
-        let authors = match (entry.author.as_deref(), retired_by) {
-            (None, None) => String::new(),
-            (Some(author), None) => format!("  by {author}"),
-            (author, Some(name)) => format!("  by {}, retired by {name}", author.unwrap_or("-")),
+    let mut print_version =
+        |path: VolumePath, entry: &Entry, retired: Option<UnixTime>, retired_by: Option<&str>| {
+            let (path, retired) = (remote.with_path(path), retired.map(format_time));
+            let mut record = describe_entry(&path, entry);
+            record["current"] = retired.is_none().into();
+            record["retired"] = retired.clone().into();
+            record["retired_by"] = retired_by.into();
+            let [author, retired_by] =
+                [entry.author.as_deref(), retired_by].map(|name| escape_text(name.unwrap_or("-")));
+            let state = retired.map_or("current".to_owned(), |time| format!("until {time}"));
+            let (version, size, created) =
+                (entry.version.0, entry.size, format_time(entry.created));
+            let path = path.to_string();
+            let text = format_args!(
+                "{version:>8} {size:>13}  {created}  {state:26}  {author:12}  {retired_by:12}  {}",
+                escape_text(&path)
+            );
+            output.write_record(&record, text)
         };
-        let state = retired.map_or("current".to_owned(), |time| format!("until {time}"));
-        let (version, size, created) = (entry.version.0, entry.size, format_time(entry.created));
-        let path = path.to_string();
-        let text = format_args!(
-            "{version:>8} {size:>13}  {created}  {state:26}  {}{}",
-            escape_text(&path),
-            escape_text(&authors)
-        );
-        output.write_record(&record, text)
-    };
     let is_directory = match client.stat(&remote).await {
         Err(Error::Index(IndexError::NotFound(_))) => false,
         result => result?.is_directory(),
