@@ -16,7 +16,7 @@ use tokio::runtime::Runtime;
 use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 
-use crate::fixture::{TestCluster, inspect_process, wait_until};
+use crate::fixture::{PROGRAM, TestCluster, inspect_process, wait_until};
 use crate::index_voters::{get_index_path, wait_for_voters};
 
 pub const BATCH_LENGTH: u32 = 250;
@@ -195,13 +195,17 @@ fn find_complete_voter(cluster: &TestCluster, stopped_peers: &[usize]) -> Result
 }
 
 /// Prints the times of a snapshot's creation and deletion, and the longest write beside each.
+/// `HERONFS_BINARY` selects another build, such as an optimized one.
 #[test]
 #[ignore = "a measurement of several minutes"]
 fn measure_snapshot_of_a_million_files() {
     const FILE_COUNT: u32 = 1_000_000;
     const CHANGE_COUNT: u32 = 100_000;
     const PAUSE: Duration = Duration::from_millis(500);
-    let (cluster, runtime) = (TestCluster::start(3), Runtime::new().unwrap());
+    let cluster = TestCluster::start_with(3, |options| {
+        options.program = std::env::var_os("HERONFS_BINARY").unwrap_or(PROGRAM.into()).into();
+    });
+    let runtime = Runtime::new().unwrap();
     let client = crate::voter_replacement::connect_client(&runtime, &cluster);
     cluster.run(&["volume", "retention", "data", "0s"]).expect_success();
     runtime.block_on(create_files(&client, "data", FILE_COUNT));
