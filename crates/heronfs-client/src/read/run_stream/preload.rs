@@ -83,15 +83,14 @@ impl Preload {
     pub async fn claim_range(&self) -> Option<Range<u64>> {
         let (mut states, size) = self.0.upgrade().map(|run| (run.state.subscribe(), run.size))?;
         loop {
-            let is_finished = |state: &State| state.preload.end + STEP_BYTES > size;
-            let has_changed = states.wait_for(|it| is_finished(it) || find_step(it).is_some());
-            if is_finished(&*timeout(IDLE_TIMEOUT, has_changed).await.ok()?.ok()?) {
-                return None;
-            }
+            // At the end of the file this returns before the reader does, which may then unmount.
+            let has_step_or_end =
+                |it: &State| find_step(it).is_some() || it.buffer.range.end >= size;
+            find_step(&*timeout(IDLE_TIMEOUT, states.wait_for(has_step_or_end)).await.ok()?.ok()?)?;
             let mut step = None;
             self.0.upgrade()?.state.send_if_modified(|state| {
                 step = find_step(state).inspect(|start| state.preload.end = start + STEP_BYTES);
-                is_finished(state)
+                false
             });
             if let Some(start) = step {
                 return Some(start + BLOCK_BYTES as u64..start + STEP_BYTES);
