@@ -107,11 +107,26 @@ impl Group {
         self.apply_command(&Command::decode(&payload).unwrap())
     }
 
+    /// Also checks that the leader would have recalled each lease that `command` invalidates.
     pub fn apply_command(&self, command: &Command) -> Result<Reply, IndexError> {
+        let previous_state = self.database.begin_read().unwrap();
         let transaction = self.database.begin_write().unwrap();
-        let response = self.namespace.apply(&transaction, command);
+        let (response, effects) = self.namespace.apply_with_effects(&transaction, command).unwrap();
         transaction.commit().unwrap();
-        response.unwrap().result
+        if command.rules >= ReplayRules::LEVEL_3
+            && response.result.is_ok()
+            && let Operation::Request { identity, request } = &command.operation
+            && let IndexRequest::Mutate { mutations, .. } = request
+        {
+            let prediction =
+                self.namespace.predict_changes(&previous_state, identity, mutations).unwrap();
+            let mut missed =
+                effects.changes.directories.difference(&prediction.changes.directories);
+            let is_covered =
+                prediction.changes.affects_all || missed.all(|it| it.0 > prediction.last_id);
+            assert!(is_covered, "{mutations:?} has {:?}, not {prediction:?}", effects.changes);
+        }
+        response.result
     }
 
     pub fn apply_request(&self, request: IndexRequest) -> Result<Reply, IndexError> {
