@@ -157,11 +157,18 @@ fn check_redirected_write(
         nodes
     });
     let find_node = |name: &str| nodes[name].clone();
-    let leases = SharedLeases::new(root.volume.clone(), 1, ClusterParameters::default().chunk_size);
-    let (reader, absent_path) = (leases.clone(), find_node(leased).join("absent").unwrap());
-    cluster.run_operation(holder, async move |io| {
-        reader.search_leases(&io, |it, now| it.find_child(now, &absent_path)).await.unwrap();
-    });
+    let mut lease_directory = |holder_id, name| {
+        let chunk_size = ClusterParameters::default().chunk_size;
+        let leases = SharedLeases::new(root.volume.clone(), holder_id, chunk_size);
+        let (reader, absent_path) = (leases.clone(), find_node(name).join("absent").unwrap());
+        cluster.run_operation(holder, async move |io| {
+            reader.search_leases(&io, |it, now| it.find_child(now, &absent_path)).await.unwrap();
+        });
+        leases
+    };
+    // Without a second holder, the leader would make no prediction for the rename.
+    lease_directory(2, "directory/first");
+    let leases = lease_directory(1, leased);
     let ((source, destination), path) = (build_rename(&find_node), build_write_path(&find_node));
     let (mutation_count, start) = (cluster.counters().mutation_count, cluster.now());
     let rename = Mutation::Rename { source, destination: destination.into() };
