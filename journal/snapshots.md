@@ -79,7 +79,11 @@ steps is two log commands and a read. 100,000 files change before the deletion. 
 A development build that released 340 entries in a command, and not 100, took as long, with steps of 204 to 287 ms. The build and the step size were not measured apart.
 With 100,000 mostly empty files, in one run, `ls -R` took 1.5 s, 1.8 s in the snapshot, and `diff` 1.9 s. A restoration of 1,000 of them took 9 s, and of all 64 s: it sends a request for each.
 
-The model test passed 4,000 cases with another seed.
+## Checks
+
+The model test passed 4,000 cases with another seed. With its usual seed it fails if the search ignores former parents, or does not narrow the interval at the current one.
+`heronfs-bench faults --snapshots --seed 5 --duration 3m --peers 12 --partitions`, with a mount and an S3 endpoint, had 11,191 operations, 11 faults and no violation.
+That checker has no quota and renames no directory; only the model test does.
 
 ## What stands in the way
 
