@@ -67,7 +67,7 @@ The client's table replaces the renewal batches, the batches of the mount's two 
 | Files read their lease from the table (not built) | An answer to one file would end the lease of another early, so a reader of a replaced file would fail after 1 s instead of 4 to 9. Capabilities would also need a renewal of their own. |
 | **A file keeps its lease, and renews it through the table** | Chosen. An answer of up to 1 s ago serves every file of that version, and the poll. |
 
-A directory lease with recall needs one more operation on this table: the removal of a key, which also voids the answers to earlier requests.
+[Directory leases with recall](directory-leases.md) joined this table later.
 
 ## What an independent test found
 

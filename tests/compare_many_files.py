@@ -61,7 +61,8 @@ def main() -> None:
         medians = {system: statistics.median(values) for system, values in runs.items()}
         cells = [f"{medians[system] * 1e3:.0f} ({max(runs[system]) * 1e3:.0f})" for system in runs]
         best = min(medians.get(system, math.inf) for system in ("moosefs", "cephfs"))
-        print(f"| {row} |", " | ".join(cells), f"| {medians[arguments.systems[0]] / best:.2f} |")
+        ratio = f"{medians[arguments.systems[0]] / best:.2f}" if best < math.inf else ""
+        print(f"| {row} |", " | ".join(cells), f"| {ratio} |")
 
 
 if __name__ == "__main__":
