@@ -178,7 +178,9 @@ def test_each_name_has_one_exclusive_creator_during_a_run(directory, second_dire
     with ThreadPoolExecutor(2) as pool:
         for run in ("a", "b", "c"):
             start_run_of_creations(directory / run)
-            own_names, other_names = pool.map(create_files, [directory / run, second_directory / run])
+            own_names, other_names = pool.map(
+                create_files, [directory / run, second_directory / run]
+            )
             assert not own_names & other_names
             assert len(own_names | other_names) == 30
 
