@@ -6,6 +6,18 @@ At 10 times the holders' link, 4 GiB from a pipe had a slowdown of 1.47, and thr
 Unless marked, figures are measured with `testbed/benchmark-cpu --file-mib 1024` and `perf`, as medians of 3 runs without LTO. **The client and all 8 holders shared 5 cores** of a Zen 5 guest
 with Linux 7.3, at a load of 50 to 125. Rates are therefore bound by the sum of all CPU time, and two equal runs differ by up to 30%. CPU time is in core-seconds per GB.
 
+## Results
+
+Both clients took turns on peers of 0.2.0, so the file is neither encrypted nor striped. GB/s, and the client host's CPU time:
+
+| | 0.2.0 | now |
+|---|---|---|
+| Cold mount through the peer | 1.05 (2.28) | 1.59 (1.52) |
+| Mount without a peer | 2.64 (0.72) | **1.45 (1.35)** |
+| Write through the mount, bound by the holders' 8 to 9 | 0.47 (1.71) | **0.41 (2.34)** |
+
+Both remaining regressions are about 0.6, most of which is the kernel's page cache. Release 0.2.0 bypassed it.
+
 ## Where the time goes
 
 A cold read of an encrypted file through the mount and the host's peer:
@@ -22,7 +34,7 @@ A cold read of an encrypted file through the mount and the host's peer:
 | Reader | `read` | 1 | 0.12 |
 
 That is 8 copies, 2 hashes and 2 ciphers. The whole path measures 2.15. Without admission and the scheduler the steps add up to 1.67, and to 1.55 without the blob's cipher.
-**The goal, half of the 2.7 that 0.2.0 took here, is below that roofline.** It needs either direct I/O, which [lost data](page-cache.md), or a client that trusts its peer.
+**The goal, half of the 2.3 to 2.7 that 0.2.0 took here, is below that roofline.** It needs either direct I/O, which [lost data](page-cache.md), or a client that trusts its peer.
 
 A holder takes 1.7 for each copy that it stores: 0.8 for the pages of tmpfs, 0.35 for TCP, 0.3 for BLAKE3 and both ciphers, and 0.06 for one copy.
 
