@@ -21,7 +21,7 @@ use self::preload::{PRELOAD_BUFFER_BYTES, PreloadState};
 use super::ReadStream;
 use super::access_pattern::MAX_GAP_BYTES;
 use super::file::PinnedVersion;
-use super::stream_rate::STREAM_RATE;
+use super::stream_rate::{MAX_RATE, STREAM_RATE};
 use crate::{Error, Result};
 
 /// A run keeps at most this much beyond its reads, and the open streams of a process share a total.
@@ -43,6 +43,8 @@ const MAX_OVERTAKEN_BYTES: u64 = 16 << 20;
 const IDLE_STREAM_TIMEOUT: Duration = Duration::from_secs(3);
 /// That time while its read-ahead is speculative.
 const IDLE_SPECULATION_TIMEOUT: Duration = Duration::from_millis(40);
+/// A scan whose first bytes are late extends its read-ahead this often, so that its link is not idle.
+const SPECULATION_INTERVAL: Duration = Duration::from_millis(20);
 
 static OPEN_STREAM_COUNT: AtomicU64 = AtomicU64::new(0);
 
@@ -68,6 +70,8 @@ pub(super) struct Window {
     pub end: u64,
     /// This applies only until the reader first pauses.
     pub speculative_end: u64,
+    /// While the stream waits, `speculative_end` grows up to this at the rate of a fast link.
+    pub max_speculative_end: u64,
 }
 
 /// Consecutive bytes of the file.
@@ -124,6 +128,13 @@ struct State {
 impl State {
     fn get_window_end(&self) -> u64 {
         self.window.end.max(if self.has_paused { 0 } else { self.window.speculative_end })
+    }
+
+    /// Records that the stream has had no bytes for [`SPECULATION_INTERVAL`].
+    fn extend_speculation(&mut self) {
+        let Window { speculative_end, max_speculative_end, .. } = &mut self.window;
+        let byte_count = (SPECULATION_INTERVAL.as_secs_f64() * MAX_RATE as f64) as u64;
+        *speculative_end += byte_count.min(max_speculative_end.saturating_sub(*speculative_end));
     }
 
     fn get_buffer_limit(&self) -> u64 {
@@ -250,6 +261,8 @@ impl RunStream {
             state.record_read(&range);
             state.window.end = state.window.end.max(window.end).max(range.end);
             state.window.speculative_end = state.window.speculative_end.max(window.speculative_end);
+            state.window.max_speculative_end =
+                state.window.max_speculative_end.max(window.max_speculative_end);
             // A slow reader takes long to empty the buffer, and its read-ahead must grow meanwhile.
             let is_grown = (state.get_window_end() - range.end) / 2 > old_ahead_bytes;
             state.pending_starts.push(range.start);
@@ -333,7 +346,16 @@ async fn fill_buffer(version: &Arc<PinnedVersion>, state: &watch::Sender<State>)
         stream.limit_read_ahead(block_count);
         if needs_bytes && position < size {
             let started_at = BootTime::now();
-            let batch = stream.next_batch().await?;
+            let Window { speculative_end, max_speculative_end, .. } = state.borrow().window;
+            // A new wait restarts the stream's timeout, so the number of intervals is bounded.
+            let batch = match speculative_end < max_speculative_end {
+                true => timeout(SPECULATION_INTERVAL, stream.next_batch()).await.ok(),
+                false => Some(stream.next_batch().await),
+            };
+            let Some(batch) = batch.transpose()? else {
+                state.send_modify(State::extend_speculation);
+                continue;
+            };
             state.send_modify(|state| state.append_batch(batch));
             let byte_count = state.borrow().buffer.range.end - position;
             STREAM_RATE.lock().record_batch(byte_count, BootTime::now() - started_at);
@@ -362,9 +384,22 @@ mod tests {
     use super::*;
 
     #[test]
+    fn speculative_read_ahead_grows_up_to_its_limit_while_the_stream_waits() {
+        let window = Window { max_speculative_end: 60_000_000, ..Window::default() };
+        let mut state = State { window, ..State::default() };
+        let ends = [(); 4].map(|()| {
+            state.extend_speculation();
+            state.get_window_end()
+        });
+        assert_eq!(ends, [25_000_000, 50_000_000, 60_000_000, 60_000_000]);
+    }
+
+    #[test]
     fn speculative_read_ahead_has_a_short_timeout_and_does_not_outlast_a_pause() {
-        let mut state =
-            State { window: Window { end: 5, speculative_end: 90 }, ..State::default() };
+        let mut state = State {
+            window: Window { end: 5, speculative_end: 90, max_speculative_end: 90 },
+            ..State::default()
+        };
         assert_eq!(
             (state.get_window_end(), state.get_idle_timeout()),
             (90, IDLE_SPECULATION_TIMEOUT)

@@ -19,6 +19,9 @@ const MAX_PREFIX_BYTES: u64 = 16 << 20;
 /// The read-ahead is the scan's length, times its length in these units.
 const GROWTH_UNIT_BYTES: u64 = 8 << 10;
 
+/// A stream that waits for its first bytes extends its read-ahead to this, which takes 100 ms.
+const MAX_WAITING_BYTES: u64 = 128 << 20;
+
 /// This process has begun a scan, and none has passed its prefix since. `file` and `head` close each file
 /// after a prefix, and a job that reads the headers of its inputs keeps them open.
 static READS_PREFIXES: AtomicBool = AtomicBool::new(false);
@@ -51,10 +54,12 @@ impl Scan {
         // Sources that have answered quickly need no deep read-ahead, and can grow one quickly.
         let link_bytes = (elapsed.as_secs_f64() * MAX_RATE as f64) as u64;
         match (self.end >= prefix_bytes, self.expects_whole_file) {
-            (true, _) => Window { end: get_end(ahead_bytes), speculative_end: 0 },
-            (false, true) => {
-                Window { end: 0, speculative_end: get_end(ahead_bytes.min(link_bytes)) }
-            }
+            (true, _) => Window { end: get_end(ahead_bytes), ..Window::default() },
+            (false, true) => Window {
+                end: 0,
+                speculative_end: get_end(ahead_bytes.min(link_bytes)),
+                max_speculative_end: get_end(ahead_bytes.min(MAX_WAITING_BYTES)),
+            },
             (false, false) => Window::default(),
         }
     }
