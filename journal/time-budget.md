@@ -9,3 +9,54 @@ from 2 TB of disks. The run should answer:
 
 1. What is the p99, and which resource do the slowest reads wait for?
 2. Do 9 index peers enroll and serve 3,991 storage peers?
+
+## Method
+
+`testbed/campus` with `campus.toml` on 255 VMs: 75 with 4 cores and one reader's host each, and 180 with 2 cores and 22 other hosts each. Every host has its own namespace,
+link and limited disk. There are 9 index peers, all data is encrypted, and every setting is the default. All figures are measured, in one run for each commit.
+
+A pilot with 67 hosts set the scale. At a tenth of the real rates a reader's VM used 2.6 of its 3 cores, and 22 holders 1.1 cores for 42 MB/s, because the VMs' traffic passes through
+tunnels in user space. So the rates are **a twentieth**: 50 Mbit/s and 7.5 MiB/s for a peer, and 500 Mbit/s for a reader. The sizes, the counts and the 60 s of the shutdown are real.
+A read thus lasts 20 times longer than on the campus, which makes a fixed delay such as a timeout 20 times cheaper, and the shutdown 20 times faster relative to repair.
+The round trip is 2 ms. No uplink is limited, no host has 25 times, and S3 is not used. Processors differ by up to a factor of 2 between VMs.
+
+**The limit** of a read is its size over an equal share of its host's link among the jobs that run at each moment: 164 s for the mean file of 2.6 GB beside three other jobs.
+The holders allow that: the readers need 750 peer links, and 2,280 stay. With all 75 hosts receiving 20 plain TCP flows at once, the slowdown was 1.000, and 1.003 at p90 and 1.24 on the worst VM.
+
+## The first run: 74c586b7
+
+The 3,991 storage peers enrolled in 19 s, and `peers` then listed all 4,000 in 2.5 s. 32 writers stored 128 files (309 GiB) in 8 minutes, with a slowdown of 2.7 (1.3 to 9.1).
+Jobs started reads for 200 s, and the shutdown ran from 60 to 120 s. **31 of the 454 reads failed.** The run was cut after 9 minutes, so the reads that still ran on 26 hosts
+are missing, and so are those hosts' samples. The table is therefore too good.
+
+| part of a read, over its limit | half had finished | 90% | 99% | the last |
+|---|---|---|---|---|
+| **The whole read** | 1.07 | 3.9 | failed | failed |
+| First byte, in seconds | 0.66 | 1.4 | 3.8 | 14 |
+| Bytes 0% to 10% | 1.52 | 4.8 | 17 | 45 |
+| 10% to 50% | 1.08 | 3.1 | 6.1 | 13 |
+| 50% to 90% | 1.03 | 2.4 | 4.9 | 9.5 |
+| 90% to 100% | 0.56 | 1.7 | 6.2 | 11 |
+
+The rows of the parts cover the reads that succeeded.
+
+| mean use, and in brackets the host-seconds above 90% | before the shutdown | during | after |
+|---|---|---|---|
+| Readers receive | 97% (96%) | 95% (92%) | 88% (82%) |
+| Readers send | 3% | 4% | 4% |
+| Readers' VMs compute | 61% (1%) | 59% (0%) | 54% (0%) |
+| Remaining holders send | 23% (4%) | 30% (6%) | 34% (7%) |
+| Their disks read | 24% (6%) | 29% (6%) | 33% (7%) |
+| Their VMs compute | 56% (0%) | 69% (6%) | 55% (1%) |
+
+By the `read_profile` lines, a fetch spent 22% of its time receiving, 53% waiting for the link behind the host's other jobs (75% would be the two together at the limit, in a ratio of 1 to 3),
+18% waiting for its sources' uplinks, 4% for a late block with its memory full, 2% for the consumer and 1% for disks.
+
+**Why the last were last.** The machines were not busy, and three quarters of the holders' capacity was idle.
+
+1. **A fault: 6 files had chunks without a live copy.** The uploads had exchanged contended always-on holders for any spare. Only 203 of 1,302 segments had 6 holders, and some had 20.
+   572 of 79,250 chunks had no always-on copy and 36% had under 4, minutes after their write. No earlier test had concurrent writers, tiers and a shutdown together.
+2. **Waiting for others: no reader supplied another.** A cache announced its bound address instead of its advertised one, and these hosts are behind NAT. Files with over 8 readers had a p50 of 1.9.
+3. **Unequal shares.** The readers' links were full, but a job with slow sources lost its share to the other three and never got it back. Files with one reader had a p90 of 1.85.
+
+The pilot had also shown that a reread could stall for 10 s behind its own cache. One machine had shown none of the first three.
