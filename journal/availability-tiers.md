@@ -86,6 +86,8 @@ The model's breakdown after 12 weeks has two causes:
 | Space limits of 80, 74 and 65% | 3% to 18% fewer files, but 2 to 3 times the weekend's files with disks of 200 GB | No |
 | Space limits of 72, 58 and 45% | 17% to 47% more files | No |
 
+With both changes, five simulated rings expect 2.3 to 4.9 files (mean 3.1) and 2.7 to 4.5 volumes (mean 3.4). So the target holds on average, and a single power cut exceeds either count about one time in ten to eight (calculated, if independent).
+
 Nothing but the setting predicts an automatic start, so the first row needs more always-on peers in each swarm. A second ring position for each would make a swarm with at most one 200 times rarer (calculated). It was not built:
 it doubles their neighbors, moves data at each change of a tier, and the default token allows one position.
 
@@ -104,6 +106,8 @@ The time follows the readers, because a chunk with 2 copies is repaired behind t
 | And 2 in 56 | 1 | 2.1-2.3 | 0.44-0.91 | 520-1,020 |
 
 I expected a stricter promotion to move less. It moves more, because fewer segments count as covered.
+
+**An upgrade,** measured again with these rules: 24 processes of 0.2.0, of which 8 then got the setting. Counts stayed at 5 or 6, each of 240 chunks had 4 always-on copies 119 s after `upgrade finalize`, and nothing changed in the next 120 s.
 
 **Scattered segments** now merge. Merging before the moves to better tiers moved chunks twice. With one move for each peer, 14 of 400 random segments stayed scattered, because a mover had got a part back; with 4, none did.
 A partial holder also lost the refill to a new peer in swarms that have under 4 peers of the best tier.

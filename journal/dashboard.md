@@ -60,3 +60,5 @@ A confirmation stays valid while its peer answers every crawl and its counters s
 to the peers that were then lost. So a segment with 3 valid confirmations has 3 copies, and the loss of one of 6 holders needs no question at all.
 
 The index cannot list the files that are newer than a version, so a volume that has changed is listed again. Its holders are asked only about the new segments.
+
+Measured once, with 260,000 files on 10 peers: the first check took 5.6 s. After the crawl had missed one paused peer, the result was valid again in 0.2 s; after 4 of the 10, in 5.5 s.

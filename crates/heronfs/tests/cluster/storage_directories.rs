@@ -285,12 +285,15 @@ fn storage_directories_get_chunks_only_after_the_upgrade_is_final() {
         peer.add_arguments([Path::new("--storage-dirs"), &get_directory(index)]);
         peer.restart().unwrap();
     }
-    let store_and_count_chunks = |path: &str| {
-        let content = generate_content(path, CHUNK_COUNT * CHUNK_BYTES);
-        cluster.run_with_input(&["put", "-", path], &content).expect_success();
+    // Each file is one chunk of the archived cluster, and goes to either disk of a holder.
+    let store_and_count_chunks = |name: &str| {
+        for index in 0..24 {
+            let path = format!("/data/{name}{index}");
+            cluster.run_with_input(&["put", "-", &path], b"x").expect_success();
+        }
         (0..cluster.peers().len()).map(|it| list_chunks(&get_directory(it)).len()).sum::<usize>()
     };
-    assert_eq!(store_and_count_chunks("/data/before"), 0);
+    assert_eq!(store_and_count_chunks("before"), 0);
     cluster.run(&["upgrade", "finalize"]).expect_success();
-    assert!(store_and_count_chunks("/data/after") > 0);
+    assert!(store_and_count_chunks("after") > 0);
 }
