@@ -18,6 +18,21 @@ Both clients took turns on peers of 0.2.0, so the file is neither encrypted nor 
 
 Both remaining regressions are about 0.6, most of which is the kernel's page cache. Release 0.2.0 bypassed it.
 
+On an idle machine with 32 cores, one run of the benchmark each. Only f326501d encrypts:
+
+| | 0.2.0 | before | f326501d | goal |
+|---|---|---|---|---|
+| Cold mount | 1.08 (3.3) | 1.45 (3.9) | **1.63 (3.6)** | 2.3 (1.65) |
+| Mount without a peer | | | 2.13 (2.16) | |
+| Cold `cat`; from the cache | 1.24 | 1.80 (2.55) | 1.79 (2.72); 1.94 (1.58) | |
+| Cold `get` | 1.04 (3.4) | 1.72 (4.2) | **1.47 (4.3)** | 2.0 |
+| Cold S3 | 1.14 (3.3) | 1.40 (3.6) | **1.21 (4.0)** | |
+| `put`; from a pipe | 0.51; 0.59 | 0.87; 0.62 | **0.85**; 0.62 | 1.14 |
+| Write through the mount | 0.49 (3.1) | 0.39 (3.5) | 0.49 (4.0) | |
+
+Every read through the peer stays below 2 GB/s there, hit or miss, while a mount without one is faster. So the limit is now between the peer and its client. The candidates are the peer's one task
+for each stream and the client's verification ([below](#what-gained-nothing-and-what-is-left)). That machine was not profiled.
+
 ## Where the time goes
 
 A cold read of an encrypted file through the mount and the host's peer:
@@ -91,12 +106,15 @@ A fixed factor of 16 would cost a whole read one more round of disk reads, about
 | A holder receives into slabs of huge pages. Its pool of vectors was freed whenever no chunk was in progress. | Page faults of the six holders from 0.25 to 0.06, and their bulk workers from 5.9 to 5.4. An idle peer still has 3 MiB of anonymous memory. |
 | The spool's `pwrite` follows the reply. | The daemon's part of a `write` from 1.26 to 0.72. The caller's own 0.82 remain, of which 0.45 are the page cache. |
 | The windows follow a slow head. They grew by what the link sent in 0.5 s, and so stopped once a chunk took longer. | In a model with holders of 4 MiB/s and a link of 40, the window is 67 MiB instead of 22. |
-| The chain with the most chunks left goes first, and each chain drains the backlog by itself. | 1 GiB from a pipe in 1 MiB chunks, 150 peers: the first nine chains ended within 0.2 s of each other, instead of 2.4 s. |
 
 An early reply from the mount's state machine would also have hidden the checksums and one copy. But every commit, checkpoint and truncation would then have to know of it, while a deferred write inside the spool keeps their order.
 
-**Shared holders decide the slowdown in a small cluster.** That pipe had 1.80, because two chains shared five holders; 1.5 before the change, with another ring. With 8 segments at 5 times the link,
-a pipe had 1.18 before and 1.53 after, with three slow chains, and the mount 1.25 and 1.21. Each is one run on a new ring, so they show no gain.
+**A priority for late chains gained nothing, and was removed** (commit a33e90de has it). The chain with the most chunks left got the link first, and each drained a pipe's backlog by itself.
+The early chains then ended together, but the last ones still ended last: they open late, and often share a holder. 512 MiB from a pipe in 1 MiB chunks, at 5 times the holders' link among 220 peers,
+had slowdowns of 1.23, 1.15 and 1.27 without it, and 1.28, 1.16 and 1.33 with it. Each run has a new ring. Among 150 peers, two chains once shared five holders, which gave 1.80.
+
+With that priority, 4 GiB at 10 times among 160 peers on the idle machine had 1.44 for `put`, 1.28 for S3, and 1.83 for a pipe and for the mount (one run each). `put` and S3 use the same code,
+so their difference is probably that of two rings. The goal of 1.25 is missed, and the runs were not repeated without the priority.
 
 ## What gained nothing, and what is left
 

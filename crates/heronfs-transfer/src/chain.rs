@@ -11,7 +11,6 @@ use tokio::sync::Notify;
 
 use crate::head_rotation::HeadRotation;
 use crate::holder_loads::{Claim, HolderLoads};
-use crate::link_queue::LinkQueue;
 use crate::stall_timeout::STALL_TIMEOUT;
 use crate::uploader::TRANSMIT_WINDOW_BYTES;
 use crate::window::Window;
@@ -41,7 +40,6 @@ pub struct Chain {
     /// The recent seconds that its head took for each byte of `transmit_window`.
     pub(crate) head_pace: Arc<Mutex<Option<f64>>>,
     pub(crate) transmit_window: Arc<Window>,
-    pub(crate) link_queue: LinkQueue,
     pub(crate) holder_replaced: Arc<Notify>,
     target_copies: usize,
     zones: Arc<BTreeMap<PeerId, String>>,
@@ -74,17 +72,11 @@ impl Chain {
             head_rotation: Arc::default(),
             head_pace: Arc::default(),
             transmit_window: Window::new(TRANSMIT_WINDOW_BYTES),
-            link_queue: LinkQueue::default(),
             holder_replaced: Arc::default(),
             target_copies,
             zones: Arc::default(),
             tiers: Arc::default(),
         }
-    }
-
-    /// Makes its chunks wait for the link in `link_queue`, with those of the blob's other chains.
-    pub fn with_link_queue(self, link_queue: LinkQueue) -> Self {
-        Self { link_queue, ..self }
     }
 
     /// Sets the zones of the candidates that have one, so that a spare keeps the spread over them.

@@ -213,8 +213,7 @@ impl UploaderState {
         let share_bytes =
             (length as usize).min(TRANSMIT_WINDOW_BYTES / MIN_CHUNKS_IN_TRANSMIT_WINDOW);
         let chain_permit = chain.transmit_window.acquire_bytes(share_bytes).await;
-        let link_permit =
-            chain.link_queue.acquire_bytes(&self.transmit_window, chunk_index, share_bytes).await;
+        let link_permit = self.transmit_window.acquire_bytes(share_bytes).await;
         let may_change = !self.monitor.lock().has_normal_head(chain);
         let (rotation, head_guard) =
             chain.head_rotation.enter_chain(BootTime::now(), chunk_index, may_change).await;

@@ -4,12 +4,12 @@
 //! on more holder sets than its length needs (`journal/striping.md`). So the chunks that the upload is
 //! not ready for wait in a backlog, mostly in temporary files, and each 64 of them permit one more chain.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::BoxFuture;
-use futures::{FutureExt, StreamExt, stream};
 use heronfs_proto::CHUNKS_PER_SEGMENT;
 use heronfs_proto::index::MAX_STRIPE_WIDTH;
 use heronfs_transfer::{Window, WindowPermit};
@@ -202,81 +202,41 @@ async fn send_backlog(
             while !is_ended && (!items.is_empty() || items.is_closed()) {
                 is_ended = receive_item(&mut items, &mut backlog).await;
             }
-            if is_ended {
-                return send_remainder(&client, sender, content_index, backlog).await;
-            }
             let known_count = content_index + backlog.len() as u32;
-            match sender.planner.assign_chunk(known_count, false) {
+            match sender.planner.assign_chunk(known_count, is_ended) {
                 Some(stored_index) => break stored_index,
+                None if is_ended => return sender.finish().await,
                 None => demand.send_modify(|it| it.required_count = known_count + 1),
             }
             is_ended = receive_item(&mut items, &mut backlog).await;
         };
-        let item = backlog.pop_front().expect("an assigned chunk is known");
+        let (length, data) = backlog.pop_front().expect("an assigned chunk is known");
+        let mut data = data.await?;
+        let permit = match &mut data {
+            ChunkData::Memory(_, permit @ Some(_)) => permit.take().expect("it is checked"),
+            _ => sender.acquire_window(length).await?,
+        };
         let position = ChunkPosition { content_index, stored_index };
-        send_item(&client, &mut sender, (position, item), queue_permit).await?;
         content_index += 1;
         demand.send_modify(|it| it.taken_count = content_index);
+        let client = client.clone();
+        let load_data = move || {
+            let take_buffer = || client.write_state().chunk_buffers.take_buffer();
+            match data {
+                ChunkData::Memory(data, _) => Ok(data),
+                ChunkData::Spooled(chunk) => chunk.read_data(take_buffer()).map_err(|cause| {
+                    Error::from_io("cannot read the input from its temporary file", cause)
+                }),
+                ChunkData::Backed(chunk) => chunk.read_data(take_buffer()).map_err(|cause| {
+                    Error::Unavailable(format!(
+                        "cannot read the backing file of the upload: {cause}"
+                    ))
+                }),
+            }
+        };
+        let permits = ChunkPermits { _window: permit, queue: Some(queue_permit) };
+        sender.send_chunk(position, length, load_data, permits).await?;
     }
-}
-
-/// Sends the `backlog` of an input that has ended, which starts at the chunk `start_index`. Each chain
-/// advances by itself, so those that opened late can catch up.
-async fn send_remainder(
-    client: &Client,
-    mut sender: ChunkSender,
-    start_index: u32,
-    backlog: VecDeque<BacklogItem>,
-) -> Result<StoredContent> {
-    let chunk_count = start_index + backlog.len() as u32;
-    let mut segments = BTreeMap::<_, Vec<_>>::new();
-    for (item, content_index) in backlog.into_iter().zip(start_index..) {
-        let stored_index = sender.planner.assign_chunk(chunk_count, true).expect("it is known");
-        let items = segments.entry(stored_index / CHUNKS_PER_SEGMENT).or_default();
-        items.push((ChunkPosition { content_index, stored_index }, item));
-    }
-    // Each yields its next chunk once the transmission of the previous one has started.
-    let pace_segment = |items| {
-        let queue = Window::new(1);
-        stream::iter(items).then(move |item| {
-            let queue = queue.clone();
-            async move { (item, queue.acquire_bytes(1).await) }.boxed()
-        })
-    };
-    let segments = Vec::from_iter(segments.into_values().map(pace_segment));
-    let mut chunks = stream::iter(segments).flatten_unordered(MAX_STRIPE_WIDTH as usize);
-    while let Some((item, queue_permit)) = chunks.next().await {
-        send_item(client, &mut sender, item, queue_permit).await?;
-    }
-    sender.finish().await
-}
-
-async fn send_item(
-    client: &Client,
-    sender: &mut ChunkSender,
-    (position, (length, data)): (ChunkPosition, BacklogItem),
-    queue_permit: WindowPermit,
-) -> Result<()> {
-    let mut data = data.await?;
-    let permit = match &mut data {
-        ChunkData::Memory(_, permit @ Some(_)) => permit.take().expect("it is checked"),
-        _ => sender.acquire_window(length).await?,
-    };
-    let client = client.clone();
-    let load_data = move || {
-        let take_buffer = || client.write_state().chunk_buffers.take_buffer();
-        match data {
-            ChunkData::Memory(data, _) => Ok(data),
-            ChunkData::Spooled(chunk) => chunk.read_data(take_buffer()).map_err(|cause| {
-                Error::from_io("cannot read the input from its temporary file", cause)
-            }),
-            ChunkData::Backed(chunk) => chunk.read_data(take_buffer()).map_err(|cause| {
-                Error::Unavailable(format!("cannot read the backing file of the upload: {cause}"))
-            }),
-        }
-    };
-    let permits = ChunkPermits { _window: permit, queue: Some(queue_permit) };
-    sender.send_chunk(position, length, load_data, permits).await
 }
 
 /// Moves the next item to `backlog`, and returns whether the input has ended instead.

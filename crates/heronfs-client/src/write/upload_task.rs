@@ -9,7 +9,7 @@ use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use heronfs_proto::path::Name;
 use heronfs_proto::{BootTime, ChunkId, Contact, SegmentId};
-use heronfs_transfer::{Chain, LinkQueue, OutgoingChunk, UploadError};
+use heronfs_transfer::{Chain, OutgoingChunk, UploadError};
 use tokio::sync::{mpsc, watch};
 
 use super::StoredContent;
@@ -73,7 +73,7 @@ pub(super) async fn upload_blob(
                 }
                 upload.handle_transfer_result(BootTime::now(), chunk_id, result);
                 if upload.is_segment_stored(chunk_id.segment_id()) {
-                    chains.chains.remove(&chunk_id.segment_id());
+                    chains.0.remove(&chunk_id.segment_id());
                 }
             }
             chunk = chunks.next(), if is_input_open => match chunk.transpose()? {
@@ -113,21 +113,17 @@ fn transfer_chunk<'a>(
 
 /// The chain of the latest placement of each unfinished segment, which its chunks share.
 #[derive(Default)]
-struct ChainCache {
-    chains: BTreeMap<SegmentId, (Arc<[Contact]>, Chain)>,
-    link_queue: LinkQueue,
-}
+struct ChainCache(BTreeMap<SegmentId, (Arc<[Contact]>, Chain)>);
 
 impl ChainCache {
     fn get_chain(&mut self, client: &Client, transfer: &ChunkTransfer) -> Chain {
         let (segment_id, candidates) = (transfer.chunk_id.segment_id(), &transfer.candidates);
-        self.chains.retain(|id, (cached, _)| *id != segment_id || Arc::ptr_eq(cached, candidates));
+        self.0.retain(|id, (cached, _)| *id != segment_id || Arc::ptr_eq(cached, candidates));
         let build_chain = || {
             let chain = Chain::new(candidates.to_vec(), client.parameters().target_copies);
-            let chain = chain.with_link_queue(self.link_queue.clone());
             let chain = chain.with_tiers(client.router().list_tiers(candidates));
             (candidates.clone(), chain.with_zones(client.router().list_zones(candidates)))
         };
-        self.chains.entry(segment_id).or_insert_with(build_chain).1.clone()
+        self.0.entry(segment_id).or_insert_with(build_chain).1.clone()
     }
 }
