@@ -37,7 +37,7 @@ struct FastReaders {
     /// With `None`, each read has a file of its own.
     file_count: Option<usize>,
     /// The jobs choose files with Zipf popularity, instead of in turn.
-    is_zipf: bool,
+    zipf_exponent: Option<f64>,
     seed_count: u64,
     file_blocks: Range<u32>,
     stripe_width: u32,
@@ -86,7 +86,7 @@ impl FastReaders {
             reads_per_job: 4,
             slow_host_count: 0,
             file_count: None,
-            is_zipf: false,
+            zipf_exponent: None,
             seed_count: 6,
             file_blocks: GIB_BLOCKS..GIB_BLOCKS * 3 / 2,
             stripe_width: 1,
@@ -172,11 +172,13 @@ impl FastReaders {
         }
 
         let mut file_indexes = (0..file_count).cycle();
-        let popularity =
-            WeightedIndex::new((1..=file_count).map(|rank| 1.0 / rank as f64)).unwrap();
+        let popularity = WeightedIndex::new(
+            (1..=file_count).map(|rank| (rank as f64).powf(-self.zipf_exponent.unwrap_or(0.0))),
+        )
+        .unwrap();
         let mut start_job = |plane: &mut DataPlane, host, max_delay: Duration| {
             let request = if host < self.fast_host_count {
-                let file_index = match self.is_zipf {
+                let file_index = match self.zipf_exponent.is_some() {
                     true => plane.rng.sample(&popularity),
                     false => file_indexes.next().expect("the cycle is endless"),
                 };
@@ -245,7 +247,7 @@ fn list_scenarios() -> Vec<(&'static str, FastReaders)> {
         jobs_per_host: 4,
         reads_per_job: 3,
         file_count: Some(1000),
-        is_zipf: true,
+        zipf_exponent: Some(1.0),
         seed_count: 1,
         file_blocks: GIB_BLOCKS..4 * GIB_BLOCKS,
         uses_peer: true,
@@ -292,7 +294,29 @@ fn list_scenarios() -> Vec<(&'static str, FastReaders)> {
         min_live_count: 1,
         ..faculty.clone()
     };
+    // The hosts of the campus that read its most popular file, with all of their links.
+    let crowd = FastReaders {
+        fast_host_count: 30,
+        zone_count: 20,
+        reads_per_job: 1,
+        file_count: Some(1),
+        seed_count: 1,
+        file_blocks: GIB_BLOCKS..GIB_BLOCKS + 1,
+        ..lone_jobs.clone()
+    };
+    // As many jobs on the most popular file as in the campus, beside others on their hosts.
+    let popular_jobs = FastReaders {
+        fast_host_count: 24,
+        zone_count: 24,
+        jobs_per_host: 3,
+        reads_per_job: 2,
+        file_count: Some(100),
+        zipf_exponent: Some(1.4),
+        ..crowd.clone()
+    };
     vec![
+        ("popular-jobs", popular_jobs),
+        ("crowd", crowd),
         ("many-sources", many_sources),
         ("rereads", rereads),
         ("campus", campus),
