@@ -9,6 +9,7 @@ import socket
 import subprocess
 import threading
 import time
+from collections import defaultdict
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -26,6 +27,7 @@ from harness.workload import MIB, ClusterSpec, ReaderSpec, SizeClass, Workload, 
 SMALL_FILE_COUNT = 10_000
 SMALL_FILE_BYTES = 16 << 10
 SEGMENT_MIB = 256
+CHUNKS_PER_SEGMENT = 64
 TIMEOUT_S = 900
 # About the duration of one read of the night workload.
 READ_DURATION_S = 3
@@ -84,6 +86,28 @@ class Trial:
             "min_copies": min(counts),
             "mean_copies": sum(counts) / len(counts),
             "surplus_copies": sum(max(0, count - MAX_COPIES) for count in counts),
+            **self.summarize_placement(),
+        }
+
+    def summarize_placement(self) -> dict[str, float]:
+        """Return how many always-on hosts hold each chunk, and how many hosts each segment."""
+        holders: defaultdict[tuple[str, int], set[int]] = defaultdict(set)
+        segment_holders: defaultdict[tuple[str, int], set[int]] = defaultdict(set)
+        for host in self.injector.get_live_peers():
+            for path in host.data_directory.glob("chunks/*.*.*"):
+                blob_id, index, _ = path.name.split(".", 2)
+                holders[blob_id, int(index)].add(host.index)
+                segment_holders[blob_id, int(index) // CHUNKS_PER_SEGMENT].add(host.index)
+        always_on_indexes = self.cluster.workload.always_on_indexes
+        if not holders or not always_on_indexes:
+            return {}
+        counts = [len(indexes & always_on_indexes) for indexes in holders.values()]
+        holder_counts = [len(indexes) for indexes in segment_holders.values()]
+        return {
+            "min_always_on_copies": min(counts),
+            "share_below_4_always_on": sum(count < 4 for count in counts) / len(counts),
+            "mean_segment_holders": sum(holder_counts) / len(holder_counts),
+            "max_segment_holders": max(holder_counts),
         }
 
     def list_holders(self) -> list[Host]:
@@ -262,6 +286,7 @@ def main() -> int:
     parser.add_argument("--size-mib", type=int, default=512)
     parser.add_argument("--peer-count", type=int, default=16)
     parser.add_argument("--writer-count", type=int, default=4, help="for put-concurrent")
+    parser.add_argument("--always-on-fraction", type=float, default=0)
     parser.add_argument("--state-dir", type=Path, default=Path("/dev/shm"))
     parser.add_argument("--log-dir", type=Path, help="directory that receives the daemon logs")
     arguments = parser.parse_args()
@@ -277,6 +302,7 @@ def main() -> int:
         chunk_size=arguments.chunk_size,
         disk_iops=arguments.disk_iops or arguments.disk_rate,
         disk_mib_s=arguments.disk_rate,
+        always_on_fraction=arguments.always_on_fraction,
     )
     dataset = (SizeClass(1, arguments.size_mib, arguments.size_mib),)
     clients = ReaderSpec(arguments.writer_count if arguments.scenario == "put-concurrent" else 1)

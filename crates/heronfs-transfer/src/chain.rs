@@ -12,6 +12,7 @@ use tokio::sync::Notify;
 use crate::head_rotation::HeadRotation;
 use crate::holder_loads::{Claim, HolderLoads};
 use crate::stall_timeout::STALL_TIMEOUT;
+use crate::tier_requirement::TierRequirement;
 use crate::uploader::TRANSMIT_WINDOW_BYTES;
 use crate::window::Window;
 
@@ -19,6 +20,14 @@ use crate::window::Window;
 const FAILURE_PENALTY: Duration = Duration::from_secs(5);
 /// The same for a slow or silent holder, which takes about a second to detect again.
 const SLOW_PENALTY: Duration = Duration::from_secs(60);
+/// A silent holder may only be overloaded. If no other candidate has its tier, it is tried again
+/// after this long, and after twice as long with each further silence.
+const SILENCE_RETRY_DELAY: Duration = Duration::from_secs(2);
+/// Each further set of holders is another way to lose the file. So a segment spreads to at most this
+/// many peers beyond its target for contention with an upload, with a download, and for a slow holder.
+const MAX_EXTRA_HOLDERS_FOR_UPLOAD: usize = 2;
+const MAX_EXTRA_HOLDERS_FOR_DOWNLOAD: usize = 3;
+const MAX_EXTRA_HOLDERS_FOR_SLOWNESS: usize = 4;
 /// The holders of one segment that may be replaced for each kind of contention. A spare may be
 /// contended too, so this exceeds the number of spares.
 const MAX_SEGMENT_REPLACEMENTS: usize = 32;
@@ -29,8 +38,6 @@ pub(crate) const MAX_REPLACEMENTS: usize = 16;
 /// A new chain moves only to a spare with at most this many other chains. Beyond that the swarm is
 /// saturated anyway, and the rank keeps the disks evenly filled.
 const MAX_SPARE_LOAD: usize = 1;
-/// As in a placement, the tiers of this many copies matter.
-const BEST_TIER_COPY_COUNT: usize = 4;
 
 /// The candidates for the holders of one segment. Clones share their replacements.
 #[derive(Clone, Debug)]
@@ -40,10 +47,13 @@ pub struct Chain {
     /// The recent seconds that its head took for each byte of `transmit_window`.
     pub(crate) head_pace: Arc<Mutex<Option<f64>>>,
     pub(crate) transmit_window: Arc<Window>,
+    /// The bytes of its running attempts. It limits them only while a slow holder is retained.
+    pub(crate) backlog_window: Arc<Window>,
     pub(crate) holder_replaced: Arc<Notify>,
     target_copies: usize,
     zones: Arc<BTreeMap<PeerId, String>>,
     tiers: Arc<BTreeMap<PeerId, AvailabilityTier>>,
+    tier_requirement: TierRequirement,
 }
 
 #[derive(Debug, Default)]
@@ -51,6 +61,15 @@ struct ChainState {
     candidates: Vec<Contact>,
     replacements: Vec<Replacement>,
     claim: Option<Claim>,
+    /// The peers that have received a chunk.
+    receiver_ids: BTreeSet<PeerId>,
+}
+
+/// The holders that a chunk still needs.
+struct Selection {
+    holders: Vec<Contact>,
+    /// Those that are penalized, but awaited: a spare would have a worse tier, or scatter the segment.
+    retained: Vec<Contact>,
 }
 
 #[derive(Debug)]
@@ -72,10 +91,12 @@ impl Chain {
             head_rotation: Arc::default(),
             head_pace: Arc::default(),
             transmit_window: Window::new(TRANSMIT_WINDOW_BYTES),
+            backlog_window: Window::new(TRANSMIT_WINDOW_BYTES),
             holder_replaced: Arc::default(),
             target_copies,
             zones: Arc::default(),
             tiers: Arc::default(),
+            tier_requirement: TierRequirement::default(),
         }
     }
 
@@ -84,10 +105,39 @@ impl Chain {
         Self { zones: Arc::new(zones), ..self }
     }
 
-    /// Sets the tiers of the candidates that have a known one, so that a parallel chain keeps its copies
-    /// on the peers that stay on.
-    pub fn with_tiers(self, tiers: BTreeMap<PeerId, AvailabilityTier>) -> Self {
-        Self { tiers: Arc::new(tiers), ..self }
+    /// Sets the tiers of the candidates that have a known one. Each chunk then gets as many copies on
+    /// good tiers as the first candidates have, up to 4, unless holders fail.
+    pub fn with_tiers(mut self, tiers: BTreeMap<PeerId, AvailabilityTier>) -> Self {
+        self.tiers = Arc::new(tiers);
+        let tiers = Vec::from_iter(self.state.lock().candidates.iter().map(|it| self.get_tier(it)));
+        self.tier_requirement = TierRequirement::from_placement(&tiers, self.target_copies);
+        self
+    }
+
+    fn compute_tier_deficit<'a>(
+        &self,
+        holders: impl Iterator<Item = &'a Contact> + Clone,
+    ) -> usize {
+        self.tier_requirement.compute_deficit(holders.map(|it| self.get_tier(it)))
+    }
+
+    /// Returns whether `spare` is as good by tier as `holder`, beside the `others`.
+    fn keeps_tiers<'a>(
+        &self,
+        holder: &Contact,
+        spare: &Contact,
+        others: impl Iterator<Item = &'a Contact> + Clone,
+    ) -> bool {
+        let compute_deficit = |peer| {
+            let tiers = others.clone().map(|it| self.get_tier(it)).chain([self.get_tier(peer)]);
+            self.tier_requirement.compute_deficit(tiers)
+        };
+        compute_deficit(spare) <= compute_deficit(holder)
+    }
+
+    /// Records that `peer_id` has received a chunk.
+    pub(crate) fn record_receiver(&self, peer_id: PeerId) {
+        self.state.lock().receiver_ids.insert(peer_id);
     }
 
     fn get_tier(&self, peer: &Contact) -> AvailabilityTier {
@@ -129,6 +179,9 @@ struct Expiry {
     penalty: BootTime,
     /// Until then, chunks in flight skip the holder. It is at most `penalty`.
     bypass: BootTime,
+    /// Until then, the holder has failed. Afterwards it is only slow, and may be retained.
+    failure: BootTime,
+    silence_count: u32,
     /// The time of the penalty, if its only evidence is that a report of the holder was late.
     lag_detected_at: Option<BootTime>,
 }
@@ -140,6 +193,10 @@ impl Penalties {
 
     pub(crate) fn is_bypassed(&self, now: BootTime, peer_id: PeerId) -> bool {
         self.expiries.get(&peer_id).is_some_and(|expiry| now < expiry.bypass)
+    }
+
+    fn has_failed(&self, now: BootTime, peer_id: PeerId) -> bool {
+        self.expiries.get(&peer_id).is_some_and(|expiry| now < expiry.failure)
     }
 
     fn add_penalty(&mut self, now: BootTime, peer_id: PeerId, penalty: Duration) -> &mut Expiry {
@@ -172,6 +229,23 @@ impl Penalties {
         };
         let expiry = self.add_penalty(now, peer_id, penalty);
         expiry.bypass = expiry.bypass.max(now + penalty);
+        match failure {
+            UploadFailure::Slow => {}
+            // Each chunk in flight reports the same silence.
+            UploadFailure::Unreachable if now < expiry.failure => {}
+            UploadFailure::Unreachable => {
+                let factor = 2u32.saturating_pow(expiry.silence_count);
+                expiry.failure = now + (SILENCE_RETRY_DELAY * factor).min(penalty);
+                expiry.silence_count += 1;
+            }
+            _ => expiry.failure = expiry.failure.max(now + penalty),
+        }
+    }
+
+    /// Penalizes a holder that has made no progress for so long that it is not retained either.
+    pub(crate) fn add_stall(&mut self, now: BootTime, peer_id: PeerId) {
+        let expiry = self.add_penalty(now, peer_id, SLOW_PENALTY);
+        (expiry.bypass, expiry.failure) = (expiry.penalty, expiry.penalty);
     }
 
     /// Penalizes the receiver of a slow hop, or its sender if that was slow to another one too.
@@ -218,14 +292,11 @@ impl Penalties {
                 (same_host.count(), chain.count_zone_copies(peer, others.clone()))
             };
             let max_load = loads.get_load(holder.peer_id).min(MAX_SPARE_LOAD + 1);
-            let tier = chain.get_tier(&holder);
-            let needs_tier = others.clone().filter(|it| chain.get_tier(it) <= tier).count()
-                < BEST_TIER_COPY_COUNT;
             let is_usable = |spare: &Contact| {
                 loads.get_load(spare.peer_id) < max_load
                     && count_copies(spare).0 <= count_copies(&holder).0
                     && count_copies(spare).1 <= count_copies(&holder).1
-                    && (!needs_tier || chain.get_tier(spare) <= tier)
+                    && chain.keeps_tiers(&holder, spare, others.clone())
                     && !self.is_penalized(now, spare.peer_id)
             };
             let spares = (holder_count..candidates.len())
@@ -245,8 +316,9 @@ impl Penalties {
     }
 
     /// Moves the best spare to the position of the holder `peer_id`, which becomes the last spare.
-    /// Does nothing at the bound for `contention`, or without a usable spare that keeps the spread
-    /// over zones. Only a download also takes the spares that were replaced before: it matters more than a collision of uploads.
+    /// Does nothing at the bounds for `contention`, or without a usable spare that keeps the tiers and the
+    /// spread over zones. Only a download also takes the spares that were replaced before: it matters
+    /// more than a collision of uploads.
     pub(crate) fn replace_holder(
         &self,
         now: BootTime,
@@ -256,7 +328,8 @@ impl Penalties {
         loads: &HolderLoads,
         mut is_local: impl FnMut(&Contact) -> bool,
     ) {
-        let ChainState { candidates, replacements, .. } = &mut *chain.state.lock();
+        let holders = self.build_selection(now, chain, &[]).holders;
+        let ChainState { candidates, replacements, receiver_ids, .. } = &mut *chain.state.lock();
         let is_excluded = |id| {
             replacements.iter().filter(|it| it.bypass.peer_id == id).any(|it| {
                 let is_recent = now - it.time < DOWNLOAD_REUSE_DELAY;
@@ -268,31 +341,41 @@ impl Penalties {
         if count >= MAX_SEGMENT_REPLACEMENTS || is_excluded(peer_id) {
             return;
         }
-        let mut usable =
-            candidates.iter().enumerate().filter(|(_, it)| !self.is_penalized(now, it.peer_id));
-        let holders: Vec<_> = usable.by_ref().take(chain.target_copies).collect();
-        let Some(&(holder_index, &holder)) = holders.iter().find(|(_, it)| it.peer_id == peer_id)
-        else {
+        let position =
+            candidates.iter().position(|it| it.peer_id == peer_id && holders.contains(it));
+        let Some(holder_index) = position.filter(|_| !self.is_penalized(now, peer_id)) else {
             return;
         };
-        let others = holders.iter().map(|(_, it)| *it).filter(|it| **it != holder);
+        let holder = candidates[holder_index];
+        let others = holders.iter().filter(|it| **it != holder);
         let count_copies = |peer: &Contact| chain.count_zone_copies(peer, others.clone());
         // As in a placement, a second copy in a zone costs less than a contended link.
         let max_count = count_copies(&holder).max(usize::from(others.clone().count() > 1));
         // A collision with another of this writer's chains is no better than one with another writer.
-        let max_load = match contention {
-            Contention::Download => usize::MAX,
-            Contention::Upload => loads.get_load(peer_id).saturating_sub(1),
+        let (max_load, max_extra_count) = match contention {
+            Contention::Download => (usize::MAX, MAX_EXTRA_HOLDERS_FOR_DOWNLOAD),
+            Contention::Upload => {
+                (loads.get_load(peer_id).saturating_sub(1), MAX_EXTRA_HOLDERS_FOR_UPLOAD)
+            }
         };
-        let spares = usable.filter(|(_, it)| {
-            !is_excluded(it.peer_id) && !is_local(it) && loads.get_load(it.peer_id) <= max_load
+        let new_count = others.clone().filter(|it| !receiver_ids.contains(&it.peer_id)).count();
+        let may_spread = receiver_ids.len() + new_count < chain.target_copies + max_extra_count;
+        let spares = candidates.iter().enumerate().filter(|(_, it)| {
+            !holders.contains(it)
+                && !self.is_penalized(now, it.peer_id)
+                && !is_excluded(it.peer_id)
+                && loads.get_load(it.peer_id) <= max_load
+                && (may_spread || receiver_ids.contains(&it.peer_id))
+                && chain.keeps_tiers(&holder, it, others.clone())
+                && !is_local(it)
         });
         let spare = spares.min_by_key(|(_, it)| {
             (count_copies(it), chain.get_tier(it), loads.get_load(it.peer_id))
         });
         if let Some((spare_index, &spare)) = spare.filter(|(_, it)| count_copies(it) <= max_count) {
             tracing::debug!(%peer_id, spare_id = %spare.peer_id, ?contention, "replacing a contended holder");
-            candidates[holder_index] = candidates.remove(spare_index);
+            candidates.swap(holder_index, spare_index);
+            candidates.remove(spare_index);
             candidates.push(holder);
             let bypass = Bypass { peer_id, replacement: Some(spare) };
             replacements.push(Replacement { bypass, contention, time: now });
@@ -300,10 +383,85 @@ impl Penalties {
         }
     }
 
+    /// Selects the holders of a chunk that `stored` already hold: first those that its tiers require,
+    /// then the rest of the placement, then spares, and other penalized peers only to reach the target.
+    fn build_selection(&self, now: BootTime, chain: &Chain, stored: &[Contact]) -> Selection {
+        let ChainState { candidates, receiver_ids, .. } = &*chain.state.lock();
+        let is_penalized = |peer: &Contact| self.is_penalized(now, peer.peer_id);
+        let placed = &candidates[..chain.target_copies.min(candidates.len())];
+        let placed = Vec::from_iter(placed.iter().filter(|it| !is_penalized(it)));
+        let (mut holders, mut retained) = (stored.to_vec(), Vec::new());
+        while holders.len() < chain.target_copies {
+            let unused = candidates.iter().filter(|it| !holders.contains(it));
+            let working = unused.clone().filter(|it| !self.has_failed(now, it.peer_id));
+            let count_copies = |peer: &Contact| {
+                let others = placed.iter().copied().filter(|it| !holders.contains(it));
+                chain.count_zone_copies(peer, others.chain(&holders))
+            };
+            // The placement ranks the spares as if all candidates before them had a copy.
+            let get_rank = |peer: &Contact| match placed.contains(&peer) {
+                true => (false, None),
+                false => (is_penalized(peer), Some(count_copies(peer))),
+            };
+            let deficit = chain.compute_tier_deficit(holders.iter());
+            let compute_deficit = |peer| chain.compute_tier_deficit(holders.iter().chain([peer]));
+            // As in a placement, a zone gets two copies or half of them, whatever its tier.
+            let max_zone_count = (chain.target_copies / 2).max(2);
+            let for_tier = (working.clone())
+                .filter(|it| deficit > 0 && compute_deficit(it) < deficit)
+                .filter(|it| get_rank(it).1 < Some(max_zone_count))
+                .min_by_key(|it| (compute_deficit(it), get_rank(it)));
+            let is_new = |peer: &Contact| !receiver_ids.contains(&peer.peer_id);
+            let peer_count = receiver_ids.len() + holders.iter().filter(|it| is_new(it)).count();
+            let may_spread = peer_count < chain.target_copies + MAX_EXTRA_HOLDERS_FOR_SLOWNESS;
+            let earlier = working.filter(|it| !may_spread && !is_new(it));
+            let awaited = for_tier.or_else(|| earlier.min_by_key(|it| get_rank(it)));
+            retained.extend(awaited.filter(|it| is_penalized(it)));
+            let holder = awaited.or_else(|| {
+                unused.min_by_key(|it| {
+                    let expiry = is_penalized(it).then(|| self.expiries[&it.peer_id].penalty);
+                    (expiry, get_rank(it))
+                })
+            });
+            let Some(&holder) = holder else { break };
+            holders.push(holder);
+        }
+        let holders = candidates.iter().filter(|it| holders[stored.len()..].contains(it));
+        Selection { holders: holders.copied().collect(), retained }
+    }
+
+    /// Returns the penalized holders that a chunk on `stored` must wait for.
+    pub(crate) fn list_retained(
+        &self,
+        now: BootTime,
+        chain: &Chain,
+        stored: &[Contact],
+    ) -> Vec<PeerId> {
+        if self.expiries.is_empty() {
+            return Vec::new();
+        }
+        self.build_selection(now, chain, stored).retained.iter().map(|it| it.peer_id).collect()
+    }
+
+    /// Returns whether a chunk on `holders` lacks a copy on a good tier that another attempt can make.
+    pub(crate) fn can_improve_tiers(
+        &self,
+        now: BootTime,
+        chain: &Chain,
+        holders: &[Contact],
+    ) -> bool {
+        let deficit = chain.compute_tier_deficit(holders.iter());
+        deficit > 0 && {
+            let further = self.build_selection(now, chain, holders).holders;
+            let working = further.iter().filter(|it| !self.has_failed(now, it.peer_id));
+            chain.compute_tier_deficit(holders.iter().chain(working)) < deficit
+        }
+    }
+
     /// Returns the chain for a chunk that `stored` already hold, rotated by `rotation` positions.
     ///
-    /// Penalized holders are used only to reach the target, and come last. A holder on the writer's
-    /// host comes just before them: if it forwarded, each byte would cross the writer's uplink twice.
+    /// Penalized holders come last. A holder on the writer's host comes just before them: if it
+    /// forwarded, each byte would cross the writer's uplink twice.
     pub(crate) fn select_holders(
         &self,
         now: BootTime,
@@ -312,26 +470,9 @@ impl Penalties {
         stored: &[Contact],
         mut is_local: impl FnMut(&Contact) -> bool,
     ) -> Vec<Contact> {
-        let missing_count = chain.target_copies.saturating_sub(stored.len());
-        let (mut penalized, mut holders): (Vec<Contact>, Vec<Contact>) = chain
-            .state
-            .lock()
-            .candidates
-            .iter()
-            .filter(|contact| !stored.contains(contact))
-            .partition(|contact| self.is_penalized(now, contact.peer_id));
-        // The placement ranks the spares as if all candidates before them had a copy.
-        let placed_count = (chain.state.lock().candidates.iter().take(chain.target_copies))
-            .filter(|contact| holders.contains(contact))
-            .count();
-        let mut spares = holders.split_off(placed_count.min(missing_count));
-        while holders.len() < missing_count
-            && let Some(index) = (0..spares.len()).min_by_key(|&it| {
-                chain.count_zone_copies(&spares[it], holders.iter().chain(stored))
-            })
-        {
-            holders.push(spares.remove(index));
-        }
+        let (mut penalized, mut holders): (Vec<Contact>, Vec<Contact>) =
+            (self.build_selection(now, chain, stored).holders.iter())
+                .partition(|contact| self.is_penalized(now, contact.peer_id));
         let local_holders: Vec<_> = holders.extract_if(.., |contact| is_local(contact)).collect();
         if !holders.is_empty() {
             let head_index = rotation % holders.len();
@@ -339,7 +480,6 @@ impl Penalties {
         }
         penalized.sort_by_key(|contact| self.expiries[&contact.peer_id].penalty);
         holders.extend(local_holders.into_iter().chain(penalized));
-        holders.truncate(missing_count);
         holders
     }
 }

@@ -18,6 +18,7 @@ mod local_addresses;
 mod monitor;
 mod server;
 mod stall_timeout;
+mod tier_requirement;
 mod uploader;
 mod window;
 

@@ -33,7 +33,8 @@ const HEAD_CHANGE_FACTOR: f64 = 1.4;
 /// A disk is slow once it is later than the others by this many times what they took. A saturated
 /// disk completes its queue in any order, so a fixed lag says nothing.
 const DISK_FACTOR: u32 = 2;
-/// A chunk that waits this long for a holder skips it, even if the write then fails.
+/// A chunk that waits this long for a holder skips it, even if the write then fails. A retained holder
+/// is skipped only if it has not completed any other chunk either.
 const MAX_LAG: Duration = Duration::from_secs(20);
 /// A chunk does not wait for slow disks once this many others have stored it.
 const MIN_FAST_COPY_COUNT: usize = MIN_COPIES as usize + 1;
@@ -93,6 +94,14 @@ impl Attempt {
     pub(crate) fn list_stored(&self) -> impl Iterator<Item = Contact> {
         let stored = self.holders.iter().filter(|(_, state)| *state == Some(CopyState::Stored));
         stored.map(|(contact, _)| *contact).chain(self.earlier_holders.iter().copied())
+    }
+
+    /// Returns the holders that have stored the chunk, or have received it and still store it.
+    pub(crate) fn list_receivers(&self) -> impl Iterator<Item = Contact> {
+        let is_received =
+            |state| matches!(state, Some(CopyState::Received | CopyState::ReceivedOnSlowDisk));
+        let received = self.holders.iter().filter(move |(_, state)| is_received(*state));
+        received.map(|(contact, _)| *contact).chain(self.list_stored())
     }
 
     /// Returns whether the chunk has enough copies on fast disks, and waits only for slow ones.
@@ -191,6 +200,8 @@ pub(crate) struct ChainMonitor {
     pub holder_loads: HolderLoads,
     /// The holders that received a whole chunk within [`MAX_LAG`].
     receipts: BTreeMap<PeerId, Receipts>,
+    /// The last time at which each holder stored a chunk, within [`MAX_LAG`].
+    store_times: BTreeMap<PeerId, BootTime>,
     /// The decaying maximum of the head duration, and the length of the chunks that it describes.
     typical_head: Option<(Duration, u32)>,
     /// The average of [`Chain::head_pace`] over all chains.
@@ -206,6 +217,25 @@ impl ChainMonitor {
         is_local: impl FnMut(&Contact) -> bool,
     ) {
         self.penalties.claim_holders(now, chain, &mut self.holder_loads, is_local);
+    }
+
+    /// Returns whether the chunks of `chain` must wait for a slow holder.
+    pub(crate) fn has_retained_holder(&self, now: BootTime, chain: &Chain) -> bool {
+        !self.penalties.list_retained(now, chain, &[]).is_empty()
+    }
+
+    /// Returns whether another attempt would give the chunk of `attempt` a copy that its tiers require.
+    pub(crate) fn can_improve_tiers(
+        &self,
+        now: BootTime,
+        chain: &Chain,
+        attempt: &Attempt,
+    ) -> bool {
+        self.penalties.can_improve_tiers(now, chain, &Vec::from_iter(attempt.list_receivers()))
+    }
+
+    fn list_retained(&self, now: BootTime, chain: &Chain, attempt: &Attempt) -> Vec<PeerId> {
+        self.penalties.list_retained(now, chain, &Vec::from_iter(attempt.list_stored()))
     }
 
     /// Returns whether other chains show that the head of `chain` needs no change.
@@ -238,6 +268,7 @@ impl ChainMonitor {
         is_local: impl FnMut(&Contact) -> bool,
     ) -> Attempt {
         self.receipts.retain(|_, receipts| now - receipts.last_time < MAX_LAG);
+        self.store_times.retain(|_, time| now - *time < MAX_LAG);
         let holders =
             self.penalties.select_holders(now, chain, chunk.rotation, &earlier_holders, is_local);
         let holders = holders.into_iter().map(|contact| (contact, None)).collect();
@@ -324,7 +355,8 @@ impl ChainMonitor {
                     self.record_head_duration(duration, attempt.chunk.length);
                 }
             }
-            CopyState::Stored | CopyState::Contended(_) => {}
+            CopyState::Stored => drop(self.store_times.insert(event.peer_id, now)),
+            CopyState::Contended(_) => {}
         }
         attempt.receiver_bytes = self.get_receipts(attempt).total_bytes;
     }
@@ -346,7 +378,12 @@ impl ChainMonitor {
 
     /// Penalizes the holders whose disks alone delay `attempt`, and returns whether it should end
     /// without them. They still store the chunk.
-    pub(crate) fn penalize_slow_disks(&mut self, now: BootTime, attempt: &Attempt) -> bool {
+    pub(crate) fn penalize_slow_disks(
+        &mut self,
+        now: BootTime,
+        chain: &Chain,
+        attempt: &Attempt,
+    ) -> bool {
         let threshold = MIN_LAG.max(DISK_FACTOR * (attempt.last_event - attempt.start));
         // If the disks of most holders lag, other holders are unlikely to be faster.
         // A bypass loses the reports that the bypassed holder has not relayed.
@@ -357,7 +394,10 @@ impl ChainMonitor {
             tracing::debug!(%peer_id, ?threshold, "the disk of a holder is slower than the others");
             self.penalties.add_slow_disk(now, peer_id);
         }
-        is_slow
+        is_slow && {
+            let retained_ids = self.list_retained(now, chain, attempt);
+            !attempt.list_pending().any(|id| retained_ids.contains(&id))
+        }
     }
 
     /// Penalizes a holder that delays `attempt`, and returns the holders to bypass.
@@ -371,23 +411,40 @@ impl ChainMonitor {
         let link_progress =
             if attempt.is_transmitted() { BootTime::ZERO } else { self.last_link_progress };
         let lag = now - attempt.last_event.max(link_progress);
-        if lag > MAX_LAG.max(BACKLOG_FACTOR * self.typical_head.unwrap_or_default().0) {
-            let blocking_ids: Vec<_> = match attempt.find_open_hop() {
+        let max_lag = MAX_LAG.max(BACKLOG_FACTOR * self.typical_head.unwrap_or_default().0);
+        if lag > max_lag {
+            let mut blocking_ids: Vec<_> = match attempt.find_open_hop() {
                 Some((_, receiver_id)) => vec![receiver_id],
                 None => attempt.list_pending().collect(),
             };
-            blocking_ids
-                .iter()
-                .for_each(|id| self.penalties.add_failure(now, *id, UploadFailure::Slow));
+            for &id in &blocking_ids {
+                let progress_time = match attempt.is_receiving(id) {
+                    true => self.receipts.get(&id).map(|receipts| receipts.last_time),
+                    false => self.store_times.get(&id).copied(),
+                };
+                match progress_time.is_some_and(|time| now - time < MAX_LAG) {
+                    true if self.penalties.is_bypassed(now, id) => {}
+                    true => self.penalties.add_failure(now, id, UploadFailure::Slow),
+                    false => self.penalties.add_stall(now, id),
+                }
+            }
+            let retained_ids = self.list_retained(now, chain, attempt);
+            blocking_ids.retain(|id| !retained_ids.contains(id));
             return blocking_ids;
         }
         self.penalize_slow_link(now, attempt);
-        let (mut penalized_ids, other_ids): (Vec<_>, Vec<_>) = attempt
+        let (mut penalized_ids, mut other_ids): (Vec<_>, Vec<_>) = attempt
             .list_pending()
             .partition(|id| attempt.is_receiving(*id) && self.penalties.is_bypassed(now, *id));
         // A holder with a slow uplink has stored the chunk, and still delays those behind it.
         let sender_id = attempt.find_open_hop().and_then(|(sender_id, _)| sender_id);
         penalized_ids.extend(sender_id.filter(|id| self.penalties.is_bypassed(now, *id)));
+        if penalized_ids.is_empty() {
+            return penalized_ids;
+        }
+        let retained_ids = self.list_retained(now, chain, attempt);
+        let awaited_ids = penalized_ids.extract_if(.., |id| retained_ids.contains(id));
+        other_ids.extend(awaited_ids.filter(|id| attempt.is_receiving(*id)));
         let used_ids: Vec<_> =
             attempt.list_holders().chain(attempt.list_stored()).map(|it| it.peer_id).collect();
         let spare_count = self.penalties.count_spares(now, chain, &used_ids);

@@ -31,6 +31,9 @@ pub(crate) const MIN_CHUNKS_IN_TRANSMIT_WINDOW: usize = 3;
 /// to each holder itself. Its latency then matters more than its uplink, and the hops and
 /// handshakes of a chain are sequential.
 const MAX_DIRECT_ATTEMPTS: usize = 4;
+/// The bytes of the running attempts of a chain that retains a slow holder. The holders before that one
+/// buffer them, and would otherwise refuse other uploads.
+const RETAINED_BACKLOG_BYTES: usize = 2 * TRANSMIT_WINDOW_BYTES;
 /// The delay before each attempt at one chunk.
 const ATTEMPT_DELAYS_MS: [u64; 5] = [0, 0, 100, 400, 1000];
 /// A chain of shorter chunks is over too soon to delay another one, unless those are full chunks.
@@ -94,6 +97,8 @@ struct Outcome {
     failures: Vec<UploadFailure>,
     /// Whether the last attempt replaced a contended holder.
     has_replacements: bool,
+    /// Whether another attempt would make a copy on a good tier that the placement intends.
+    can_improve_tiers: bool,
     /// Dropped at the start of the first attempt.
     queue_permit: Option<WindowPermit>,
 }
@@ -133,6 +138,7 @@ impl Uploader {
 
     /// Uploads `chunk` to the best candidates of `chain`, and returns the holders that verified
     /// and fsynced it: at least [`MIN_COPIES`], and the target count unless one failed or lagged.
+    /// Only a failure leaves it fewer copies on good tiers than [`Chain::with_tiers`] requires.
     /// Dropping the future cancels the upload.
     pub async fn upload_chunk(
         &self,
@@ -162,9 +168,10 @@ impl Uploader {
                 tokio::time::sleep(Duration::from_millis(delay_ms)).await;
             }
             self.0.run_attempt(chain, header.clone(), blocks.clone(), &mut outcome).await;
-            // A replacement must not cost a copy. If the spare failed, another candidate gets it.
+            // A replacement must not cost a copy, nor a bypass one on a good tier.
             for _ in 0..MAX_REPLACEMENTS {
-                if outcome.has_replacements && outcome.stored.len() < chain.target_copies() {
+                let needs_attempt = outcome.has_replacements || outcome.can_improve_tiers;
+                if needs_attempt && outcome.stored.len() < chain.target_copies() {
                     self.0.run_attempt(chain, header.clone(), blocks.clone(), &mut outcome).await;
                 }
             }
@@ -212,6 +219,13 @@ impl UploaderState {
         self.resize_windows();
         let share_bytes =
             (length as usize).min(TRANSMIT_WINDOW_BYTES / MIN_CHUNKS_IN_TRANSMIT_WINDOW);
+        let is_limited = self.monitor.lock().has_retained_holder(BootTime::now(), chain);
+        chain.backlog_window.set_size(if is_limited {
+            RETAINED_BACKLOG_BYTES
+        } else {
+            u32::MAX as usize
+        });
+        let _backlog_permit = chain.backlog_window.acquire_bytes(share_bytes).await;
         let chain_permit = chain.transmit_window.acquire_bytes(share_bytes).await;
         let link_permit = self.transmit_window.acquire_bytes(share_bytes).await;
         let may_change = !self.monitor.lock().has_normal_head(chain);
@@ -238,6 +252,9 @@ impl UploaderState {
             if let CopyState::Contended(contention) = event.state {
                 let (now, monitor) = (BootTime::now(), self.monitor.lock());
                 return monitor.handle_contention(now, chain, event.peer_id, contention, is_local);
+            }
+            if !matches!(event.state, CopyState::Failed(_)) {
+                chain.record_receiver(event.peer_id);
             }
             let mut attempt = attempt.lock();
             self.monitor.lock().handle_event(BootTime::now(), &mut attempt, event);
@@ -267,7 +284,7 @@ impl UploaderState {
                 let mut monitor = self.monitor.lock();
                 monitor.link_delay = link_delay;
                 monitor.last_link_progress = self.pool.get_last_progress();
-                if monitor.penalize_slow_disks(BootTime::now(), &attempt) {
+                if monitor.penalize_slow_disks(BootTime::now(), chain, &attempt) {
                     return;
                 }
                 for peer_id in monitor.check_attempt(BootTime::now(), chain, &attempt) {
@@ -289,8 +306,11 @@ impl UploaderState {
             () = early_end.notified() => {}
             () = monitor_holders => {}
         }
-        outcome.stored = attempt.lock().list_stored().collect();
-        outcome.has_replacements = attempt.lock().has_replacements();
+        let attempt = attempt.lock();
+        outcome.stored = attempt.list_stored().collect();
+        outcome.has_replacements = attempt.has_replacements();
+        outcome.can_improve_tiers =
+            self.monitor.lock().can_improve_tiers(BootTime::now(), chain, &attempt);
         tracing::trace!(chunk_index, copy_count = outcome.stored.len(), "attempt ended");
     }
 }

@@ -1,6 +1,6 @@
 //! Uploads through real TLS connections to holders that store in memory and fail on request.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 
@@ -10,7 +10,8 @@ use heronfs_net::{Network, NewCluster, create_cluster};
 use heronfs_proto::hash_tree::hash_blocks;
 use heronfs_proto::transfer::{ChunkDigest, ChunkHeader, Contention, UploadFailure};
 use heronfs_proto::{
-    BLOCK_BYTES, BlobId, ChunkId, ChunkSize, ClusterParameters, Contact, Identity, Role, VolumeId,
+    AvailabilityTier, BLOCK_BYTES, BlobId, ChunkId, ChunkSize, ClusterParameters, Contact,
+    Identity, Role, VolumeId,
 };
 use heronfs_transfer::{
     BlockTraffic, Chain, ChunkSink, OutgoingChunk, UploadError, UploadServer, Uploader,
@@ -30,6 +31,8 @@ enum Behavior {
     CrashesInMidChunk,
     /// Sends heartbeats and reads no block.
     StalledLink,
+    /// Reads each block 200 ms late.
+    SlowLink,
     /// Forwards, and never finishes its fsync.
     StalledDisk,
     /// Each fsync takes 500 ms.
@@ -85,6 +88,9 @@ impl ChunkSink for MemorySink {
         match self.behavior {
             Behavior::CrashesInMidChunk if block_index >= 3 => self.crash.notify_one(),
             Behavior::StalledLink => {}
+            Behavior::SlowLink => {
+                return tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+            }
             Behavior::ContendedAndStalled if block_index >= 1 => {}
             Behavior::ContendedAndDelayed(delay_ms) if block_index >= 1 => {
                 return tokio::time::sleep(std::time::Duration::from_millis(delay_ms)).await;
@@ -177,6 +183,14 @@ impl Fixture {
         let chain = Chain::new(holders.iter().map(|holder| holder.contact).collect(), 6);
         let uploader = Uploader::new(Network::new(&cluster.admin).unwrap());
         Self { cluster, holders, chain, uploader }
+    }
+
+    /// Returns a new chain in which the holders at `indexes` are always on.
+    fn build_tiered_chain(&self, indexes: &[usize]) -> Chain {
+        let get_tier =
+            |&it: &usize| (self.holders[it].contact.peer_id, AvailabilityTier::ALWAYS_ON);
+        let contacts = self.holders.iter().map(|holder| holder.contact).collect();
+        Chain::new(contacts, 6).with_tiers(indexes.iter().map(get_tier).collect())
     }
 
     /// Uploads a chunk, checks that each reported holder has it, and returns their indexes.
@@ -309,6 +323,54 @@ async fn every_chunk_has_six_copies_if_all_holders_are_contended() {
             assert_eq!(fixture.upload_chunk(chunk_index, CHUNK_BYTES).await.unwrap().len(), 6);
         }
     }
+}
+
+#[tokio::test]
+async fn concurrent_writers_keep_four_always_on_copies_and_few_holders_under_contention() {
+    let faults: Vec<_> = (0..20).map(|index| (index, Behavior::Contended)).collect();
+    let (fixture, always_on_indexes) = (&Fixture::start(20, &faults), [0, 1, 2, 3, 6]);
+    let writers = (0..3).map(|writer_index| async move {
+        let uploader = Uploader::new(Network::new(&fixture.cluster.admin).unwrap());
+        let (chain, mut all_holders) =
+            (fixture.build_tiered_chain(&always_on_indexes), BTreeSet::new());
+        for index in (writer_index * 64..).take(8) {
+            let holders =
+                uploader.upload_chunk(&chain, build_chunk(index, CHUNK_BYTES)).await.unwrap();
+            let has_copy = |it: &&usize| holders.contains(&fixture.holders[**it].contact);
+            let count = always_on_indexes.iter().filter(has_copy).count();
+            assert!(count >= 4, "chunk {index} has {count} always-on copies");
+            all_holders.extend(holders);
+        }
+        assert!(all_holders.len() <= 10, "the segment has {} holders", all_holders.len());
+    });
+    futures::future::join_all(writers).await;
+}
+
+#[tokio::test]
+async fn slow_always_on_holder_is_awaited_unless_a_spare_is_always_on() {
+    let cases = [(&[0, 1, 2, 3][..], 2), (&[0, 1, 2, 3, 7], 7)];
+    let checks = cases.map(|(always_on_indexes, expected_index)| async move {
+        let mut fixture = Fixture::start(8, &[(2, Behavior::SlowLink)]);
+        fixture.chain = fixture.build_tiered_chain(always_on_indexes);
+        for index in 0..2 {
+            let holders = fixture.upload_chunk(index, CHUNK_BYTES).await.unwrap();
+            let count = holders.iter().filter(|it| always_on_indexes.contains(it)).count();
+            assert!(count >= 4, "chunk {index} is on {holders:?}");
+            assert!(index == 0 || holders.contains(&expected_index), "{holders:?}");
+        }
+    });
+    futures::future::join_all(checks).await;
+}
+
+#[tokio::test]
+async fn failed_always_on_holder_is_replaced_by_the_best_tier_for_the_same_chunk() {
+    let checks = [Behavior::Silent, Behavior::Full].map(|behavior| async move {
+        let mut fixture = Fixture::start(8, &[(1, behavior)]);
+        fixture.chain = fixture.build_tiered_chain(&[0, 1, 2, 3, 7]);
+        let holders = fixture.upload_chunk(0, CHUNK_BYTES).await.unwrap();
+        assert!([0, 2, 3, 7].iter().all(|it| holders.contains(it)), "{behavior:?}: {holders:?}");
+    });
+    futures::future::join_all(checks).await;
 }
 
 #[tokio::test]

@@ -146,9 +146,9 @@ fn head_has_no_timeout_while_blocks_arrive() {
 fn slow_disk_is_avoided_only_once_three_copies_are_stored() {
     let mut writer = Writer::new(6);
     let attempt = writer.send_chunk(0, &[Stored, Received, Stored, Received]);
-    assert!(!writer.monitor.penalize_slow_disks(get_time(9), &attempt));
+    assert!(!writer.monitor.penalize_slow_disks(get_time(9), &writer.chain, &attempt));
     let attempt = writer.send_chunk(0, &[Stored, Received, Stored, Stored]);
-    assert!(writer.monitor.penalize_slow_disks(get_time(9), &attempt));
+    assert!(writer.monitor.penalize_slow_disks(get_time(9), &writer.chain, &attempt));
     let holders = Vec::from_iter(writer.send_chunk(9, &[]).list_holders());
     assert_eq!(holders, [0, 2, 3, 4].map(build_contact));
 }
@@ -158,7 +158,7 @@ fn slow_disk_keeps_its_position_for_chunks_in_flight() {
     let mut writer = Writer::new(6);
     let oldest = writer.send_chunk(0, &[Stored, Received, Stored, Stored]);
     let attempts = [1, 2, 4].map(|count| writer.send_chunk(7, &vec![Received; count]));
-    assert!(writer.monitor.penalize_slow_disks(get_time(9), &oldest));
+    assert!(writer.monitor.penalize_slow_disks(get_time(9), &writer.chain, &oldest));
     for attempt in attempts {
         assert_eq!(writer.list_bypassed(9, &attempt), []);
     }
@@ -172,9 +172,9 @@ fn disk_may_lag_in_proportion_to_the_queues_of_the_others() {
         let event = HolderEvent { peer_id, state: Stored };
         writer.monitor.handle_event(get_time(6), &mut attempt, event);
     }
-    assert!(!writer.monitor.penalize_slow_disks(get_time(17), &attempt));
+    assert!(!writer.monitor.penalize_slow_disks(get_time(17), &writer.chain, &attempt));
     assert_eq!(writer.list_bypassed(17, &attempt), []);
-    assert!(writer.monitor.penalize_slow_disks(get_time(18), &attempt));
+    assert!(writer.monitor.penalize_slow_disks(get_time(18), &writer.chain, &attempt));
 }
 
 #[test]
@@ -242,6 +242,66 @@ fn disk_is_not_judged_just_after_a_bypass() {
     let mut writer = Writer::new(4);
     let attempt = writer.send_chunk(0, &[Stored, Stored, Stored, Received]);
     writer.send_chunk(3, &[CopyState::Failed(UploadFailure::Unreachable)]);
-    assert!(!writer.monitor.penalize_slow_disks(get_time(6), &attempt));
-    assert!(writer.monitor.penalize_slow_disks(get_time(9), &attempt));
+    assert!(!writer.monitor.penalize_slow_disks(get_time(6), &writer.chain, &attempt));
+    assert!(writer.monitor.penalize_slow_disks(get_time(9), &writer.chain, &attempt));
+}
+
+/// Returns a writer whose holder 2 is the only always-on candidate.
+fn build_tiered_writer() -> Writer {
+    let Writer { monitor, chain } = Writer::new(6);
+    let tiers = [(PeerId(2), heronfs_proto::AvailabilityTier::ALWAYS_ON)];
+    Writer { monitor, chain: chain.with_tiers(tiers.into()) }
+}
+
+fn selects_always_on_holder(writer: &mut Writer, second: u64) -> bool {
+    writer.send_chunk(second, &[]).list_holders().any(|it| it.peer_id == PeerId(2))
+}
+
+#[test]
+fn only_always_on_holder_is_awaited_until_it_completes_no_chunk_for_the_maximum_lag() {
+    let mut writer = build_tiered_writer();
+    let mut other_attempt = writer.send_chunk(0, &[Stored, Stored]);
+    let attempt = writer.send_chunk(0, &[Stored, Stored]);
+    assert_eq!(writer.list_bypassed(4, &attempt), []);
+    let event = HolderEvent { peer_id: PeerId(2), state: Received };
+    writer.monitor.handle_event(get_time(15), &mut other_attempt, event);
+    assert_eq!(writer.list_bypassed(30, &attempt), []);
+    assert!(selects_always_on_holder(&mut writer, 30));
+    assert_eq!(writer.list_bypassed(36, &attempt), [2]);
+    assert!(!selects_always_on_holder(&mut writer, 36));
+}
+
+#[test]
+fn slow_disk_of_the_only_always_on_holder_is_awaited_until_it_stalls() {
+    let mut writer = build_tiered_writer();
+    let attempt = writer.send_chunk(0, &[Stored, Stored, Received, Stored]);
+    assert!(!writer.monitor.penalize_slow_disks(get_time(9), &writer.chain, &attempt));
+    assert!(selects_always_on_holder(&mut writer, 9));
+    assert_eq!(writer.list_bypassed(23, &attempt), [2]);
+}
+
+#[test]
+fn only_always_on_holder_is_tried_again_after_a_silence_with_backoff() {
+    let mut writer = build_tiered_writer();
+    for (second, retry_second) in [(0, 2), (3, 7), (8, 16)] {
+        for _ in 0..3 {
+            let (now, failure) = (get_time(second), UploadFailure::Unreachable);
+            writer.monitor.penalties.add_failure(now, PeerId(2), failure);
+        }
+        assert!(!selects_always_on_holder(&mut writer, retry_second - 1));
+        assert!(selects_always_on_holder(&mut writer, retry_second));
+    }
+}
+
+#[test]
+fn slow_holders_spread_a_segment_to_at_most_four_further_peers() {
+    let (mut writer, mut peer_ids) = (Writer::new(20), std::collections::BTreeSet::new());
+    for _ in 0..10 {
+        for holder in writer.send_chunk(0, &[]).list_holders() {
+            writer.chain.record_receiver(holder.peer_id);
+            writer.monitor.penalties.add_failure(get_time(0), holder.peer_id, UploadFailure::Slow);
+            peer_ids.insert(holder.peer_id);
+        }
+    }
+    assert_eq!(peer_ids.len(), 4 + 4);
 }
