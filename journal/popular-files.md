@@ -80,6 +80,7 @@ The scheduler did not get smaller: it has 128 constants instead of 123. The cach
 
 At full size, the slowest 8 of 900 reads are all of the most popular file, which about 40 jobs on 30 hosts read at once. Their links were full, but of the other jobs' blocks. They took 48 to 84% of the file from
 its 40 holders, which cannot serve that many readers, and had only 4 to 13 other readers as sources. The run takes 25 minutes of a core.
+A smaller one of 28 hosts with 3 jobs does not reproduce that tail (1.11), so its cause is not confirmed. There, 18 referred readers gave 1.05, no limit on a holder's readers 1.16, and counting slow readers of other zones 1.30.
 
 With stalling holders or beside slow readers, the slowest reads have one segment with 2 holders, or with 3 that others use too. An unstriped file loses 0.05 to 0.1 while a consumer of 4 times
 the link's rate takes what the last segments left in memory.
