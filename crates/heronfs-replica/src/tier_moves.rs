@@ -25,6 +25,8 @@ const SCAN_BATCH_COUNT: usize = 256;
 const STEP_INTERVAL: Duration = Duration::from_millis(500);
 /// The mean rate at which one peer gives up copies: 180 GB a day.
 const MOVE_BYTES_PER_SECOND: f64 = (2 << 20) as f64;
+/// The same for urgent moves, which storm control slows on busy links.
+const URGENT_MOVE_BYTES_PER_SECOND: f64 = (16 << 20) as f64;
 /// An offer is withdrawn if no chunk has been dropped after this long.
 const OFFER_TIMEOUT: Duration = Duration::from_secs(30);
 /// The next move waits for the refill of this one, for at most this long.
@@ -38,6 +40,10 @@ pub(crate) struct TierMoves {
     /// The next segment of the scan.
     cursor: SegmentIndex,
     offer: Option<Offer>,
+    /// Until then, the scan offers only urgent moves.
+    pause_end_time: BootTime,
+    /// Whether this scan has passed a move during that pause.
+    has_deferred_move: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -48,9 +54,22 @@ struct Offer {
     is_withdrawn: bool,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Urgency {
+    /// The move needs idle links, and the end of the pause after the previous one.
+    Background,
+    Urgent,
+}
+
 impl TierMoves {
     pub fn new(now: BootTime) -> Self {
-        Self { deadline: Deadline(Some(now + SCAN_INTERVAL)), cursor: 0, offer: None }
+        Self {
+            deadline: Deadline(Some(now + SCAN_INTERVAL)),
+            cursor: 0,
+            offer: None,
+            pause_end_time: now,
+            has_deferred_move: false,
+        }
     }
 
     pub fn is_offered(&self, segment_id: SegmentId) -> bool {
@@ -103,25 +122,35 @@ impl ReplicaControl {
         }
         self.tier_moves.offer = None;
         let bytes = self.estimate_bytes(offer.chunks) as f64;
-        offer.start_time + Duration::from_secs_f64(bytes / MOVE_BYTES_PER_SECOND)
+        let compute_end_time = |rate| offer.start_time + Duration::from_secs_f64(bytes / rate);
+        self.tier_moves.pause_end_time = compute_end_time(MOVE_BYTES_PER_SECOND);
+        compute_end_time(URGENT_MOVE_BYTES_PER_SECOND)
     }
 
     /// Offers the next segment that should move. Returns the time of the next step.
     fn continue_scan(&mut self, now: BootTime, view: &View) -> BootTime {
         let (local, tier) = (&**view.local(), view.local().get_availability_tier());
-        if local.link_busy || !view.is_view_stable() || self.absences.is_mass_absence {
+        if !view.is_view_stable() || self.absences.is_mass_absence {
             return now + SCAN_INTERVAL;
         }
         let has_better_neighbor =
             view.list_neighbors().any(|it| it.get_availability_tier().is_worth_move_from(tier));
+        let is_paused = now < self.tier_moves.pause_end_time;
+        if local.link_busy && !has_better_neighbor {
+            return now + SCAN_INTERVAL;
+        }
         let start_index = self.tier_moves.cursor;
         for index in start_index..self.table.get_end_index().min(start_index + SCAN_BATCH_COUNT) {
             self.tier_moves.cursor = index + 1;
             if let Some(segment) = self.table.get_segment(index)
                 && (has_better_neighbor
                     || segment.records.iter().any(|it| it.held & !segment.held != 0))
-                && self.is_next_mover(now, view, segment)
+                && let Some(urgency) = self.find_local_move(now, view, segment)
             {
+                if urgency == Urgency::Background && is_paused {
+                    self.tier_moves.has_deferred_move = true;
+                    continue;
+                }
                 let offer = Offer {
                     segment_id: segment.id,
                     chunks: segment.held,
@@ -137,20 +166,23 @@ impl ReplicaControl {
             return now;
         }
         self.tier_moves.cursor = 0;
-        now + SCAN_INTERVAL
+        match std::mem::take(&mut self.tier_moves.has_deferred_move) {
+            true => self.tier_moves.pause_end_time.min(now + SCAN_INTERVAL),
+            false => now + SCAN_INTERVAL,
+        }
     }
 
-    /// Returns whether the local copy of `segment` should move now.
-    fn is_next_mover(&self, now: BootTime, view: &View, segment: &Segment) -> bool {
+    /// Returns the urgency of a move of the local copy of `segment`, if that should move next.
+    fn find_local_move(&self, now: BootTime, view: &View, segment: &Segment) -> Option<Urgency> {
         let (local, key) = (view.local(), segment.key);
         if segment.held == 0
             || segment.has_activity()
             || segment.is_dead()
             || now < self.move_delay.get_move_time(key)
         {
-            return false;
+            return None;
         }
-        let Some(swarm) = view.get_swarm(key) else { return false };
+        let swarm = view.get_swarm(key)?;
         let census = self.take_census(now, view, segment);
         let max_move_count = if segment.held == census.known { 1 } else { MAX_PARTIAL_MOVE_COUNT };
         let is_settled = count_moves(segment, local) < max_move_count
@@ -162,18 +194,19 @@ impl ReplicaControl {
                     && !view.is_suspected(replica.peer.peer_id())
             });
         if !is_settled || !self.subscriber.has_all_records(key, swarm) {
-            return false;
+            return None;
         }
         let members = Vec::from_iter(swarm.list_members().map(|peer| &**peer));
         // A peer of 0.2.0 ranks by other rules, and could claim the refill.
         if members.iter().any(|peer| peer.availability_tier.is_none()) {
-            return false;
+            return None;
         }
         let segment_bytes = self.estimate_bytes(census.known);
         let holdings = Vec::from_iter(census.list_holders().map(|it| (it.peer, it.state.held)));
         let can_receive = |peer: &PeerInfo| self.can_receive_move(view, key, &members, peer);
+        let can_receive_idle = |peer: &PeerInfo| !peer.link_busy && can_receive(peer);
         // After an upload with slow targets, the chunks of a segment have different holders.
-        let (mut remaining, mut has_tier_move) = (census.known, false);
+        let (mut remaining, mut has_tier_move, mut is_mover) = (census.known, false, false);
         while remaining != 0 {
             let bit = take_chunks(remaining, 1);
             let select_alike = |held: ChunkBitmap| if held & bit != 0 { held } else { !held };
@@ -182,15 +215,24 @@ impl ReplicaControl {
             let holders =
                 holdings.iter().filter(|(_, held)| held & bit != 0).map(|(peer, _)| *peer);
             match select_tier_move(key, segment_bytes, &members, &Vec::from_iter(holders)) {
-                Some(it) if !can_receive(it.receiver) => {}
-                Some(it) if it.mover.peer_id() == local.peer_id() => return true,
-                tier_move => has_tier_move |= tier_move.is_some(),
+                Some(it) if it.is_urgent && can_receive(it.receiver) => {
+                    if it.mover.peer_id() == local.peer_id() {
+                        return Some(Urgency::Urgent);
+                    }
+                    has_tier_move = true;
+                }
+                Some(it) if can_receive_idle(it.receiver) => {
+                    is_mover |= it.mover.peer_id() == local.peer_id();
+                    has_tier_move = true;
+                }
+                _ => {}
             }
         }
         // A merge before the moves to better tiers could move a chunk twice.
-        !has_tier_move
-            && select_merge_mover(key, segment_bytes, &holdings, can_receive)
-                .is_some_and(|mover| mover.peer_id() == local.peer_id())
+        is_mover |= !has_tier_move
+            && select_merge_mover(key, segment_bytes, &holdings, can_receive_idle)
+                .is_some_and(|mover| mover.peer_id() == local.peer_id());
+        (is_mover && !local.link_busy).then_some(Urgency::Background)
     }
 
     /// Returns whether `receiver`, one of the `members` of the swarm of `key`, can take a copy now.
@@ -205,7 +247,6 @@ impl ReplicaControl {
         let distance = receiver.get_positions().measure_distance(key);
         let position = members.iter().take_while(|it| it.peer_id() != receiver.peer_id()).count();
         position / 2 + self.absences.count_absent_within(key, distance) < SWARM_PEERS_PER_SIDE
-            && !receiver.link_busy
             && !view.is_suspected(receiver.peer_id())
     }
 

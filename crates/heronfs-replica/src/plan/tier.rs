@@ -17,6 +17,8 @@ pub struct TierMove<'a> {
     pub mover: &'a PeerInfo,
     /// The peer that the rank then selects for the refill.
     pub receiver: &'a PeerInfo,
+    /// Whether the receiver stays on and at most one holder does, so that a shutdown can take every copy.
+    pub is_urgent: bool,
 }
 
 /// Returns the next move of the segment at `key`, which has `segment_bytes` on each of `holders`.
@@ -50,9 +52,11 @@ pub fn select_tier_move<'a>(
         let others = holders.iter().filter(|holder| holder.peer_id() != mover.peer_id());
         others.for_each(|holder| ranking.count_copy(holder));
         let (receiver, tier) = ranking.peek_best()?;
+        let is_urgent = tier.stays_on()
+            && holders.iter().filter(|it| it.get_availability_tier().stays_on()).count() <= 1;
         (tier.is_worth_move_from(mover.get_availability_tier())
             && !is_nearly_covered(holders, tier))
-        .then_some(TierMove { mover, receiver })
+        .then_some(TierMove { mover, receiver, is_urgent })
     })
 }
 

@@ -103,11 +103,38 @@ fn surplus_leaves_partial_copies_on_the_best_tier() {
 }
 
 #[test]
-fn each_peer_gives_up_two_mebibytes_a_second_at_most() {
-    let (mut cluster, _) = start_with_new_setting(1000);
-    cluster.advance_time(seconds(30 + 200));
-    let limit = (PEER_COUNT - SERVERS.len()) * (200 / 2 + CHUNK_COUNT);
-    assert!((limit / 2..=limit).contains(&cluster.drop_count), "{}", cluster.drop_count);
+fn each_peer_gives_up_two_mebibytes_a_second_at_most_and_sixteen_for_urgent_moves() {
+    for (server_copy_count, rate_mib, divisor) in [(2, 2, 2), (0, 16, 4)] {
+        let mut cluster = Cluster::new(1, PEER_COUNT);
+        let other_count = PEER_COUNT - SERVERS.len();
+        for sequence in 0..1000 {
+            let servers = (sequence..).map(|it| it % SERVERS.end).take(server_copy_count);
+            let others = (sequence..).map(|it| SERVERS.end + it % other_count);
+            for index in servers.chain(others).take(6) {
+                cluster.peers[index].disk.insert(create_segment_id(sequence as u64), CHUNKS);
+            }
+        }
+        for peer in &mut cluster.peers[SERVERS] {
+            peer.info.availability_tier = Some(AvailabilityTier::ALWAYS_ON);
+        }
+        cluster.start_all();
+        cluster.advance_time(seconds(30 + 200));
+        let limit = other_count * (200 * rate_mib / 4 + CHUNK_COUNT);
+        assert!((limit / divisor..=limit).contains(&cluster.drop_count), "{}", cluster.drop_count);
+    }
+}
+
+#[test]
+fn chunk_without_an_always_on_copy_gets_two_on_busy_links_and_the_rest_on_idle_ones() {
+    let mut cluster = start_with_partial_holders(&[], &[0xff; 6]);
+    (0..PEER_COUNT).for_each(|it| cluster.update_peer(it, |it| it.link_busy = true));
+    cluster.advance_time(seconds(100));
+    assert_eq!(find_min_server_count(&cluster), 2);
+    cluster.advance_time(seconds(600));
+    assert_eq!(cluster.pull_count, 2 * CHUNK_COUNT);
+    (0..PEER_COUNT).for_each(|it| cluster.update_peer(it, |it| it.link_busy = false));
+    cluster.advance_time(seconds(600));
+    assert_eq!(find_min_server_count(&cluster), 4);
 }
 
 #[test]
