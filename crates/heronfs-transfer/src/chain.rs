@@ -111,10 +111,11 @@ impl Chain {
         self.tiers = Arc::new(tiers);
         let tiers = Vec::from_iter(self.state.lock().candidates.iter().map(|it| self.get_tier(it)));
         self.tier_requirement = TierRequirement::from_placement(&tiers, self.target_copies);
+        tracing::debug!(requirement = ?self.tier_requirement, "starting a chain");
         self
     }
 
-    fn compute_tier_deficit<'a>(
+    pub(crate) fn compute_tier_deficit<'a>(
         &self,
         holders: impl Iterator<Item = &'a Contact> + Clone,
     ) -> usize {
@@ -122,7 +123,7 @@ impl Chain {
     }
 
     /// Returns whether `spare` is as good by tier as `holder`, beside the `others`.
-    fn keeps_tiers<'a>(
+    pub(crate) fn keeps_tiers<'a>(
         &self,
         holder: &Contact,
         spare: &Contact,
@@ -389,6 +390,9 @@ impl Penalties {
         let ChainState { candidates, receiver_ids, .. } = &*chain.state.lock();
         let is_penalized = |peer: &Contact| self.is_penalized(now, peer.peer_id);
         let placed = &candidates[..chain.target_copies.min(candidates.len())];
+        // Whatever its tier, a zone gets two copies or half of them, unless there are too few zones.
+        let zone_counts = placed.iter().map(|it| chain.count_zone_copies(it, placed));
+        let max_zone_count = zone_counts.fold((chain.target_copies / 2).max(2), usize::max);
         let placed = Vec::from_iter(placed.iter().filter(|it| !is_penalized(it)));
         let (mut holders, mut retained) = (stored.to_vec(), Vec::new());
         while holders.len() < chain.target_copies {
@@ -405,8 +409,6 @@ impl Penalties {
             };
             let deficit = chain.compute_tier_deficit(holders.iter());
             let compute_deficit = |peer| chain.compute_tier_deficit(holders.iter().chain([peer]));
-            // As in a placement, a zone gets two copies or half of them, whatever its tier.
-            let max_zone_count = (chain.target_copies / 2).max(2);
             let for_tier = (working.clone())
                 .filter(|it| deficit > 0 && compute_deficit(it) < deficit)
                 .filter(|it| get_rank(it).1 < Some(max_zone_count))
@@ -689,6 +691,20 @@ pub(crate) mod tests {
             chains.each_ref().map(|chain| claim_ids(&mut loads, chain))[1],
             [0, 1, 2, 3, 7, 6]
         );
+    }
+
+    #[test]
+    fn slow_always_on_holder_is_replaced_within_its_tier_with_any_number_of_zones() {
+        for zone_count in [1, 2, 3, 12] {
+            let zones = (0..12).map(|id| (PeerId(id), (id % zone_count).to_string())).collect();
+            let tiers = [0, 1, 2, 3, 9].map(|id| (PeerId(id), AvailabilityTier::ALWAYS_ON));
+            let chain = Chain::new((0..12).map(build_contact).collect(), 6);
+            let chain = chain.with_zones(zones).with_tiers(tiers.into());
+            let mut penalties = Penalties::default();
+            penalties.add_failure(BootTime::ZERO, PeerId(1), UploadFailure::Slow);
+            let holders = penalties.select_holders(BootTime::ZERO, &chain, 0, &[], |_| false);
+            assert_eq!(holders, [0, 2, 3, 4, 5, 9].map(build_contact), "{zone_count} zones");
+        }
     }
 
     #[test]

@@ -127,10 +127,29 @@ impl Attempt {
                 .chain(self.list_stored())
                 .any(|it| Some(it) == bypass.replacement);
             let is_below_bound = self.replacements.len() < MAX_REPLACEMENTS;
-            if is_receiving && !is_spare_used && is_below_bound && send_bypass(bypass) {
+            if is_receiving
+                && !is_spare_used
+                && is_below_bound
+                && self.keeps_tiers(chain, bypass)
+                && send_bypass(bypass)
+            {
                 self.replacements.push(bypass);
             }
         }
+    }
+
+    /// Returns whether `bypass` keeps the tiers of this chunk, whose holders may differ from those of
+    /// the next one, whether or not the earlier replacements take effect.
+    fn keeps_tiers(&self, chain: &Chain, bypass: Bypass) -> bool {
+        let is_replaced =
+            |peer_id| self.replacements.iter().chain([&bypass]).any(|it| it.peer_id == peer_id);
+        let others = self.holders.iter().filter(|(it, state)| {
+            !matches!(state, Some(CopyState::Failed(_))) && !is_replaced(it.peer_id)
+        });
+        let others = others.map(|(it, _)| it).chain(&self.earlier_holders);
+        let holder = self.list_holders().find(|it| it.peer_id == bypass.peer_id);
+        (holder.zip(bypass.replacement))
+            .is_some_and(|(holder, spare)| chain.keeps_tiers(&holder, &spare, others))
     }
 
     /// Returns whether a replacement was requested in this attempt.

@@ -311,6 +311,9 @@ impl UploaderState {
         outcome.has_replacements = attempt.has_replacements();
         outcome.can_improve_tiers =
             self.monitor.lock().can_improve_tiers(BootTime::now(), chain, &attempt);
+        if chain.compute_tier_deficit(Vec::from_iter(attempt.list_receivers()).iter()) > 0 {
+            tracing::debug!(chunk_index, failures = ?outcome.failures, outcome.can_improve_tiers, copy_count = outcome.stored.len(), "a chunk lacks a copy on a good tier");
+        }
         tracing::trace!(chunk_index, copy_count = outcome.stored.len(), "attempt ended");
     }
 }
