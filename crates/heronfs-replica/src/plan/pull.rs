@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use heronfs_proto::ring::PeerInfo;
 use heronfs_proto::transfer::TrafficClass;
 use heronfs_proto::{BootTime, ChunkBitmap, MIN_COPIES};
 
@@ -10,7 +9,6 @@ use super::rank::{
     BEST_TIER_COPY_COUNT, PeerClass, RankPurpose, Ranking, compute_rendezvous_hash, has_tier_space,
 };
 use super::{Context, Schedule, drop, fill};
-use crate::ReplicaConfig;
 use crate::counts::CopyCounts;
 
 /// Each time this passes without a claim, the best remaining candidate is presumed unwilling.
@@ -72,11 +70,6 @@ impl PullPlan {
     }
 }
 
-/// The claims of a peer without space would keep others, which have space, from making theirs.
-fn can_pull(config: &ReplicaConfig, peer: &PeerInfo) -> bool {
-    PeerClass::from(peer) < PeerClass::AboveOfferLimit || config.has_space_for_chunk(peer)
-}
-
 pub(crate) fn plan_pull(context: &Context<'_>, schedule: &mut Schedule) -> PullPlan {
     let Context { census, segment, config, .. } = context;
     let activity = segment.activity();
@@ -120,7 +113,8 @@ pub(crate) fn plan_pull(context: &Context<'_>, schedule: &mut Schedule) -> PullP
     }
     let shortage =
         shortage & !context.refused_chunks & !activity.pull.get_released_chunks(context.now);
-    if !can_pull(config, context.view.local()) || shortage == 0 {
+    // The claims of a peer without space would keep others, which have space, from making theirs.
+    if !config.has_space_for_chunk(context.view.local()) || shortage == 0 {
         return PullPlan::default();
     }
     // A suspicion hastens a pull, but never causes one.
@@ -318,8 +312,9 @@ impl<'a> Planner<'a> {
             let state = census.get_state(peer_id);
             let is_stalled =
                 subscriber.find_link(peer_id).is_some_and(|link| link.is_stalled(*now));
-            let is_able =
-                can_pull(self.context.config, peer) && !is_stalled && !view.is_suspected(peer_id);
+            let is_able = self.context.config.has_space_for_chunk(peer)
+                && !is_stalled
+                && !view.is_suspected(peer_id);
             let is_repair = deficit & self.repairs != 0;
             // A member with the guest flag is giving up the rest of its copy.
             let is_willing = is_repair || !state.flags.is_guest;

@@ -38,8 +38,7 @@ fn count_drops_for_repair(footprint: u64, excess_bytes: u64) -> usize {
 
 #[test]
 fn small_chunks_are_evicted_until_a_whole_chunk_fits() {
-    // A modelled pull never lacks space, so the excess stands for the chunk that must fit.
-    assert!(count_drops_for_repair(4096, CHUNK_BYTES) > 1024);
+    assert!(count_drops_for_repair(4096, 0) > 1024);
 }
 
 #[test]

@@ -196,3 +196,17 @@ fn pulls_that_wait_for_one_source_leave_slots_for_another() {
     let other_count = pulls.iter().filter(|id| id.segment_id() == create_segment_id(10)).count();
     assert_eq!((pulls.len() - other_count, other_count), (4, 4));
 }
+
+#[test]
+fn small_peer_without_space_for_a_chunk_leaves_a_repair_to_a_fuller_peer_with_space() {
+    let (mut cluster, segment_id, holders) = start_with_segment(9, 8, 3);
+    let receiver = (0..8).find(|index| !holders.contains(index)).unwrap();
+    for index in (0..8).filter(|index| !holders.contains(index)) {
+        let usage = if index == receiver { (95 << 30, 100 << 30) } else { (12 << 20, 15 << 20) };
+        cluster.update_peer(index, |info| (info.used_bytes, info.capacity_bytes) = usage);
+    }
+    cluster.stop_peers([holders[0]]);
+    cluster.advance_time(seconds(5));
+    assert!(cluster.list_holders(segment_id).contains(&receiver));
+    cluster.assert_copy_count(segment_id, 3);
+}
