@@ -84,12 +84,13 @@ impl<T: Table> State<T> {
         })
     }
 
-    /// Returns the status of the segment's blob, and the hashes of the segment if that is live.
+    /// Returns the status of the segment's blob, and the hashes of the segment if that is live or its
+    /// writer has appended them.
     pub fn get_segment_hashes(&self, segment_id: SegmentId) -> Result<(BlobStatus, Vec<Hash>)> {
         let SegmentId { blob_id, index } = segment_id;
         Ok(match self.get_blob_status(blob_id)? {
-            BlobStatus::Live => {
-                (BlobStatus::Live, self.get(&keys::hash_page(blob_id, index))?.unwrap_or_default())
+            status @ (BlobStatus::Live | BlobStatus::Pending) => {
+                (status, self.get(&keys::hash_page(blob_id, index))?.unwrap_or_default())
             }
             status => (status, Vec::new()),
         })

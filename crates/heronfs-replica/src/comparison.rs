@@ -11,7 +11,7 @@ use crate::chunk_reads::ReadPurpose;
 use crate::stored_metadata::Marker;
 use crate::{DeleteReason, ReplicaControl};
 
-/// The status of a blob, and the hashes of its part of a segment if it is live.
+/// The status of a blob, and the hashes of its part of a segment if the index has them.
 type HashRecord = (BlobStatus, Vec<Hash>);
 
 impl ReplicaControl {
@@ -49,8 +49,11 @@ impl ReplicaControl {
         for (chunks, record) in records.into_iter().filter(|(chunks, _)| chunks & stored != 0) {
             unasked &= !chunks;
             match record {
-                None | Some((BlobStatus::Pending, _)) => self.checks.retry_hashes(segment_id),
-                Some((BlobStatus::Live, hashes)) => {
+                None => self.checks.retry_hashes(segment_id),
+                Some((BlobStatus::Pending, hashes)) if hashes.is_empty() => {
+                    self.checks.retry_hashes(segment_id)
+                }
+                Some((BlobStatus::Live | BlobStatus::Pending, hashes)) => {
                     expected.extend(segment_id.list_chunks(chunks).zip(hashes));
                     live |= chunks;
                 }

@@ -123,6 +123,8 @@ pub struct CopyCheck {
     old_peers: BTreeSet<Target>,
     /// Each reply, with the time at which its call started. A lookup can add false addresses of a holder.
     confirmations: BTreeMap<SegmentId, BTreeMap<Contact, (BootTime, ChunkBitmap)>>,
+    /// The holders whose last reply about a segment had other content, with the chunks of its digest.
+    mismatches: BTreeMap<SegmentId, BTreeMap<Contact, ChunkBitmap>>,
     lookups: BTreeMap<SegmentId, Vec<Lookup>>,
     has_started_lookups: bool,
     started_at: BootTime,
@@ -146,6 +148,7 @@ impl CopyCheck {
             failed_relays: BTreeSet::new(),
             old_peers: BTreeSet::new(),
             confirmations: BTreeMap::new(),
+            mismatches: BTreeMap::new(),
             lookups: BTreeMap::new(),
             has_started_lookups: false,
             started_at: now,
@@ -157,6 +160,18 @@ impl CopyCheck {
         check.ask_holders(now);
         check.run_due_work(now);
         check
+    }
+
+    /// Returns the blobs in each segment that lacks confirmations and has a holder with other content.
+    pub(super) fn list_mismatched_blobs(&self, now: BootTime) -> BTreeSet<BlobId> {
+        if self.mismatches.is_empty() || now - self.started_at < RELAY_DELAY {
+            return BTreeSet::new();
+        }
+        (self.iter_shortages(now).map(|(chunk_id, _)| chunk_id.segment_id()))
+            .filter(|segment_id| self.mismatches.get(segment_id).is_some_and(|it| !it.is_empty()))
+            .flat_map(|segment_id| segment_id.list_chunks(self.segments[&segment_id].chunks))
+            .map(|chunk_id| chunk_id.blob_id)
+            .collect()
     }
 
     fn start_round(&mut self, now: BootTime) {
@@ -205,7 +220,7 @@ impl CopyCheck {
         }
         questions.retain(|&holder, _| !self.questions.contains_key(&holder.into()));
         for (holder, segment_ids) in questions {
-            let request = match self.list_digests(holder, &segment_ids) {
+            let request = match self.list_digests(holder, holder, &segment_ids) {
                 Some(digests) => Request::CompareCopies(digests),
                 None => Request::ConfirmCopies(segment_ids.clone()),
             };
@@ -215,13 +230,18 @@ impl CopyCheck {
         }
     }
 
-    /// Returns the expected digests, unless no hash is known or `receiver` cannot compare them.
+    /// Returns the expected digests, unless no hash is known or `receiver` cannot compare them. A
+    /// `holder` of a partial copy detects a mismatch only in a digest of its own chunks.
     fn list_digests(
         &self,
         receiver: Contact,
+        holder: Contact,
         segment_ids: &[SegmentId],
     ) -> Option<Vec<(SegmentId, SegmentDigest)>> {
-        let compute_digest = |id| self.segments[id].hashes.compute_digest(ChunkBitmap::MAX);
+        let compute_digest = |id| {
+            let chunks = self.mismatches.get(id).and_then(|holders| holders.get(&holder));
+            self.segments[id].hashes.compute_digest(chunks.copied().unwrap_or(ChunkBitmap::MAX))
+        };
         let digests = Vec::from_iter(segment_ids.iter().map(|id| (*id, compute_digest(id))));
         let has_hashes = digests.iter().any(|(_, digest)| digest.chunks != 0);
         (has_hashes && !self.old_peers.contains(&receiver.into())).then_some(digests)
@@ -252,7 +272,7 @@ impl CopyCheck {
             let batch = self.segments.iter().take(self.batch_length);
             let segment_ids: Vec<_> =
                 batch.filter(|(_, it)| it.holders.contains(&holder)).map(|(&id, _)| id).collect();
-            let request = match self.list_digests(relay, &segment_ids) {
+            let request = match self.list_digests(relay, holder, &segment_ids) {
                 Some(digests) => Request::RelayComparison(holder.peer_id, digests),
                 None => Request::RelayConfirmation(holder.peer_id, segment_ids.clone()),
             };
@@ -381,6 +401,15 @@ impl Procedure for CopyCheck {
             return self.run_due_work(now);
         }
         let get_hashes = |index| Some(&self.segments.get(segment_ids.get(index)?)?.hashes);
+        if let Ok(Response::ComparedCopies(copies)) = &result {
+            for (index, (&segment_id, &(_, digest))) in segment_ids.iter().zip(copies).enumerate() {
+                if get_hashes(index).and_then(|it| it.compare_digest(digest)) == Some(false) {
+                    self.mismatches.entry(segment_id).or_default().insert(holder, digest.chunks);
+                } else if let Some(holders) = self.mismatches.get_mut(&segment_id) {
+                    holders.remove(&holder);
+                }
+            }
+        }
         let bitmaps = match result.ok().and_then(|it| select_equal_copies(it, get_hashes)) {
             Some(bitmaps) if bitmaps.len() == segment_ids.len() => {
                 // The holder is now connected, so the lookups of nearby keys can start at it.

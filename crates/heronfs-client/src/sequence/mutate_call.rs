@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use heronfs_proto::control::{CallError, Response};
 use heronfs_proto::index::{
-    IndexError, IndexRequest, IndexResponse, MAX_SEQUENCE_AGE, Mutation, Outcome, Query, Reply,
-    RequestId,
+    BlobManifest, IndexError, IndexRequest, IndexResponse, MAX_SEQUENCE_AGE, Mutation, Outcome,
+    Query, Reply, RequestId, UploadRequest,
 };
-use heronfs_proto::{BootTime, ChunkId};
+use heronfs_proto::{BlobId, BootTime, ChunkId};
 use heronfs_routing::{CallId, CallSet, Group, IndexCall, Output, Procedure, Router, RoutingError};
 
 use super::copy_check::CopyCheck;
@@ -61,6 +61,9 @@ pub struct MutateCall {
     sent_at: BootTime,
     calls: CallSet<Result<MutationResults>>,
     phase: Phase,
+    /// The running call of [`Self::advance_hash_append`], and the blobs of all its calls.
+    hash_append: Option<IndexCall>,
+    appended_blob_ids: BTreeSet<BlobId>,
     unsettled_request_id: Option<RequestId>,
 }
 
@@ -91,6 +94,8 @@ impl MutateCall {
             sent_at: now,
             calls: CallSet::new(router),
             phase: Phase::Finished,
+            hash_append: None,
+            appended_blob_ids: BTreeSet::new(),
             unsettled_request_id: None,
         };
         call.phase = match router.get_sequence(now, call.group.ring_key(), MAX_PROBE_AGE) {
@@ -162,9 +167,42 @@ impl MutateCall {
         while let Some(next_phase) = self.poll_phase(now) {
             self.phase = next_phase;
         }
+        self.advance_hash_append(now);
+    }
+
+    /// Sends the index the hashes of each new blob whose confirmation waits for a copy with other
+    /// content. Its holder deletes that copy only on the index's answer, and repair then replaces it.
+    fn advance_hash_append(&mut self, now: BootTime) {
+        loop {
+            if let Some(call) = &mut self.hash_append {
+                if self.calls.drain_child(call).is_none() {
+                    return;
+                }
+                self.hash_append = None;
+            }
+            let Phase::Confirm(check) = &self.phase else { return };
+            let blob_ids = &check.list_mismatched_blobs(now) - &self.appended_blob_ids;
+            if blob_ids.is_empty() {
+                return;
+            }
+            let manifests = self.mutations.iter().flat_map(get_manifests);
+            let mut pages = manifests.map(|manifest| &manifest.chunk_hashes);
+            let Some(page) = pages.find(|page| blob_ids.contains(&page.blob_id)) else { return };
+            self.appended_blob_ids.insert(page.blob_id);
+            let request = IndexRequest::Upload(UploadRequest::AppendHashes(page.clone()));
+            self.hash_append = Some(self.start_index_call(now, request, self.timeout));
+        }
     }
 
     fn poll_phase(&mut self, now: BootTime) -> Option<Phase> {
+        if let Phase::Confirm(check) = &self.phase
+            && check.poll_timeout().is_none()
+            && let Some(call) = &mut self.hash_append
+        {
+            call.abort();
+            self.calls.drain_child(call);
+            self.hash_append = None;
+        }
         let outcome = match &mut self.phase {
             Phase::Probe(call) => match self.calls.drain_child(call)? {
                 Ok(IndexResponse { result: Ok(_), .. }) => {
@@ -221,6 +259,16 @@ impl MutateCall {
     }
 }
 
+fn get_manifests(mutation: &Mutation) -> &[BlobManifest] {
+    match mutation {
+        Mutation::Commit { content, .. }
+        | Mutation::CommitPart { content, .. }
+        | Mutation::Splice { content, .. } => &content.blobs,
+        Mutation::ReplaceBlob { manifest, .. } => std::slice::from_ref(manifest),
+        _ => &[],
+    }
+}
+
 /// The chunks of a failed mutation may be reclaimed already.
 fn select_committed_copies(mut copies: Copies, results: &MutationResults) -> Copies {
     if results.iter().any(Result::is_err) {
@@ -253,6 +301,9 @@ impl Procedure for MutateCall {
         call_id: CallId,
         result: Result<Response, CallError>,
     ) {
+        if let Some(call) = &mut self.hash_append {
+            call.handle_response(now, call_id, result.clone());
+        }
         match &mut self.phase {
             Phase::Probe(call) | Phase::Mutate(call, _) | Phase::Abort(call) => {
                 call.handle_response(now, call_id, result);
@@ -266,6 +317,9 @@ impl Procedure for MutateCall {
     }
 
     fn handle_timeout(&mut self, now: BootTime) {
+        if let Some(call) = &mut self.hash_append {
+            call.handle_timeout(now);
+        }
         match &mut self.phase {
             Phase::Probe(call) | Phase::Mutate(call, _) | Phase::Abort(call) => {
                 call.handle_timeout(now);
@@ -279,7 +333,10 @@ impl Procedure for MutateCall {
     fn poll_timeout(&self) -> Option<BootTime> {
         match &self.phase {
             Phase::Probe(call) | Phase::Mutate(call, _) | Phase::Abort(call) => call.poll_timeout(),
-            Phase::Confirm(check) | Phase::Reconfirm(check, _) => check.poll_timeout(),
+            Phase::Confirm(check) | Phase::Reconfirm(check, _) => {
+                let append_time = self.hash_append.as_ref().and_then(IndexCall::poll_timeout);
+                check.poll_timeout().into_iter().chain(append_time).min()
+            }
             Phase::Finished => None,
         }
     }

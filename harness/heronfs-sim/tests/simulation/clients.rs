@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use heronfs_client::{Error, ErrorKind};
+use heronfs_proto::ChunkId;
 use heronfs_proto::index::{Attributes, Destination, IndexError, Mutation};
 use heronfs_sim::CachedFile;
 
@@ -131,4 +132,32 @@ fn names_come_back_byte_for_byte_after_a_recovery() {
     }
     names.sort();
     assert_eq!(cluster.list_names(), names);
+}
+
+#[test]
+fn write_succeeds_if_one_of_three_copies_has_other_content_before_the_commit() {
+    for (is_packed, chunk_count, is_partial) in
+        [(false, 2, false), (false, 2, true), (true, 1, false)]
+    {
+        let mut config = heronfs_sim::SimulationConfig::new(3);
+        config.parameters.target_copies = 3;
+        let (mut cluster, path) = (Cluster::start_with_config(config, 9), build_path("file"));
+        let (client, volume) = (cluster.client, path.volume.clone());
+        let blob = cluster.run_operation(client, async move |mut io| {
+            io.packs_files = is_packed;
+            io.upload_blob(&volume, chunk_count).await.unwrap()
+        });
+        cluster.advance_time(SECOND);
+        let chunk_id = ChunkId { blob_id: blob.manifest.chunk_hashes.blob_id, index: 0 };
+        let holders = cluster.list_holders(chunk_id);
+        assert_eq!((holders.len(), chunk_id.blob_id.is_packed()), (3, is_packed));
+        cluster.replace_chunk(holders[0], chunk_id);
+        if is_partial {
+            cluster.remove_chunk_file(holders[0], ChunkId { index: 1, ..chunk_id });
+        }
+        let file = cluster
+            .run_operation(client, async move |io| io.commit_blob(&path, blob, None).await)
+            .unwrap();
+        assert_eq!(cluster.read("file").unwrap(), Some(file));
+    }
 }
