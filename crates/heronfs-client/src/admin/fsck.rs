@@ -268,19 +268,51 @@ fn spawn_task<T: Send + 'static>(
     result
 }
 
-/// Omits the versions that were discarded during the check.
+/// Omits the versions that were discarded during the check. A file at risk is checked again if
+/// `heronfs volume encrypt` has meanwhile replaced one of its blobs.
 async fn check_batch(
     counter: CopyCounter,
     cache: Option<CopyCache>,
+    mut batch: Batch,
+) -> Result<Vec<FileHealth>> {
+    let (client, mut results) = (counter.client(), Vec::new());
+    while !batch.is_empty() {
+        let files = count_file_copies(&counter, cache.as_ref(), std::mem::take(&mut batch)).await?;
+        let files = stream::iter(files).map(|file| async move {
+            // Copies are also missing if they were reclaimed, or if this client has lost the network.
+            if !file.is_at_risk() {
+                return Ok(Some((file, None)));
+            }
+            // At the root, the version is found even if the file was renamed.
+            let root = RemotePath::from_volume(file.path.volume.clone());
+            match client.stat_version(&root, Some(file.entry.version)).await {
+                Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+                result => result.map(|entry| Some((file, Some(entry.blobs)))),
+            }
+        });
+        let files: Vec<_> = files.buffered(MAX_CONCURRENT_VERSION_QUERIES).try_collect().await?;
+        for (file, current_blobs) in files.into_iter().flatten() {
+            match current_blobs.filter(|blobs| *blobs != file.entry.blobs) {
+                Some(blobs) => batch.push((file.path, Entry { blobs, ..file.entry })),
+                None => results.push(file),
+            }
+        }
+    }
+    Ok(results)
+}
+
+async fn count_file_copies(
+    counter: &CopyCounter,
+    cache: Option<&CopyCache>,
     batch: Batch,
 ) -> Result<Vec<FileHealth>> {
-    let (client, chunk_size) = (counter.client(), counter.client().parameters().chunk_size);
+    let chunk_size = counter.client().parameters().chunk_size;
     let chunks = Vec::from_iter(batch.iter().map(|(_, entry)| list_file_chunks(chunk_size, entry)));
     let mut segments = BTreeMap::<SegmentId, ChunkBitmap>::new();
     for (segment_id, copies) in chunks.iter().flatten() {
         *segments.entry(*segment_id).or_default() |= copies.chunks;
     }
-    let cached = cache.as_ref().map(|cache| cache.take_confirmed_copies(&mut segments));
+    let cached = cache.map(|cache| cache.take_confirmed_copies(&mut segments));
     let mut confirmed = counter.count_copies(&segments).await?;
     cache.inspect(|cache| cache.insert_copies(&segments, &confirmed));
     confirmed.extend(cached.into_iter().flatten());
@@ -288,20 +320,7 @@ async fn check_batch(
         .into_iter()
         .zip(&chunks)
         .map(|((path, entry), chunks)| describe_file(path, entry, chunks, &confirmed));
-    let files = stream::iter(Vec::from_iter(files)).map(|file| async move {
-        // Copies are also missing if they were reclaimed, or if this client has lost the network.
-        if file.is_at_risk() {
-            // At the root, the version is found even if the file was renamed.
-            let root = RemotePath::from_volume(file.path.volume.clone());
-            match client.stat_version(&root, Some(file.entry.version)).await {
-                Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-                result => result?,
-            };
-        }
-        Ok(Some(file))
-    });
-    let files: Result<Vec<_>> = files.buffered(MAX_CONCURRENT_VERSION_QUERIES).try_collect().await;
-    Ok(files?.into_iter().flatten().collect())
+    Ok(files.collect())
 }
 
 fn describe_file(

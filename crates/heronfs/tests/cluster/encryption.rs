@@ -4,8 +4,10 @@ use std::fs;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
+use std::sync::{Arc, Barrier, Once};
 use std::time::Duration;
 
+use futures::TryStreamExt;
 use heronfs_client::{Attributes, OpenOptions};
 use heronfs_proto::path::RemotePath;
 use serde_json::Value;
@@ -204,4 +206,36 @@ fn converted_cluster_of_each_earlier_release_has_the_same_content() {
         assert!(report["encrypted_blob_count"].as_u64() > Some(0));
         assert!(read_tree("after") == original);
     }
+}
+
+#[test]
+fn fsck_counts_the_copies_of_a_blob_that_replaces_a_listed_one() {
+    let cluster = start_archived_cluster("feature-level-2.tar.gz");
+    cluster.put("/data/converted", &build_content(1000));
+    cluster.run(&["upgrade", "finalize"]).expect_success();
+    cluster.run(&["volume", "retention", "data", "0s"]).expect_success();
+    let (runtime, barrier) = (Runtime::new().unwrap(), Arc::new(Barrier::new(2)));
+    let client = create_admin_client(&cluster, &runtime).with_timeout(Duration::from_secs(300));
+    // The check pauses between the lookup of the original's holders and their confirmations.
+    let (pause, check_barrier) = (Once::new(), barrier.clone());
+    let is_counted = Arc::new(move |_: &_| {
+        let wait_for_conversion = || (0..2).for_each(|_| _ = check_barrier.wait());
+        pause.call_once(|| tokio::task::block_in_place(wait_for_conversion));
+        true
+    });
+    let files = client.check_files_on_holders(&"/data/converted".parse().unwrap(), is_counted);
+    let check = runtime.spawn(files.try_collect::<Vec<_>>());
+    // A failed assertion must not wait for the paused thread.
+    let runtime = std::mem::ManuallyDrop::new(runtime);
+    barrier.wait();
+    cluster.run(&["volume", "encrypt", "data"]).expect_success();
+    wait_until(|| {
+        let search_peer =
+            |it: &heronfs_local::LocalPeer| search_files(&it.data_directory(), MARKER);
+        let paths = Vec::from_iter(cluster.peers().iter().flat_map(search_peer));
+        paths.is_empty().then_some(()).ok_or(format!("{paths:?} have plaintext"))
+    });
+    barrier.wait();
+    let files = std::mem::ManuallyDrop::into_inner(runtime).block_on(check).unwrap().unwrap();
+    assert!(matches!(&files[..], [file] if !file.is_at_risk()), "{files:?}");
 }
