@@ -56,8 +56,8 @@ MUTATIONS = [
     Mutation(
         "seal-fsync",
         "heronfs-index/src/group/lifecycle.rs",
-        r"if self\.store\(\)\.durability\.is_complete\(\)",
-        "if true",
+        r"if \(self\.store\(\)\.durability\.is_complete\(\) \|\|",
+        "if (true ||",
         ("heronfs-sim", "heronfs-index"),
     ),
     Mutation(
@@ -70,8 +70,8 @@ MUTATIONS = [
     Mutation(
         "old-disk-quorum",
         "heronfs-index/src/recovery/quorum.rs",
-        r"\+ suspect_count\.min\(tolerated_disk_count\)",
-        "+ 0 * suspect_count",
+        r"suspect_count\.min\(tolerated_disk_count\)",
+        "0 * suspect_count",
         ("heronfs-sim", "heronfs-index"),
     ),
     Mutation(
@@ -104,9 +104,9 @@ MUTATIONS = [
     ),
     Mutation(
         "read-hash",
-        "heronfs-exchange/src/scheduler/stream.rs",
-        r"chunk_hash == Some\(expected_hash\)",
-        "chunk_hash.or(Some(expected_hash)).is_some()",
+        "heronfs-exchange/src/scheduler/fetch.rs",
+        r"chunk_hash == Some\(piece\.chunk_hash\)",
+        "chunk_hash.or(Some(piece.chunk_hash)).is_some()",
         ("heronfs-sim", "heronfs-exchange"),
     ),
     Mutation(
