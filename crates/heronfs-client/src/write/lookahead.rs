@@ -12,16 +12,17 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use heronfs_proto::CHUNKS_PER_SEGMENT;
 use heronfs_proto::index::MAX_STRIPE_WIDTH;
-use heronfs_transfer::{Window, WindowPermit};
+use heronfs_transfer::Window;
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::spawn_blocking;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::StoredContent;
 use super::backing_file::{BackedChunk, BackingFile};
+use super::backlog_window::BacklogPermit;
 use super::chunk::{ChunkPermits, ChunkPosition};
 use super::chunk_buffer::ChunkBuffer;
-use super::chunk_sender::{ChunkSender, MIN_WINDOW_SHARE, RESERVED_WINDOW_BYTES, join_task};
+use super::chunk_sender::{ChunkSender, MIN_WINDOW_SHARE, join_task};
 use super::spool::{Spool, SpooledChunk};
 use crate::{Client, Error, Result};
 
@@ -37,7 +38,7 @@ const MAX_CONCURRENT_SPOOL_WRITES: usize = 3;
 
 enum ChunkData {
     /// With a share of the window, if that had room.
-    Memory(ChunkBuffer, Option<WindowPermit>),
+    Memory(ChunkBuffer, Option<BacklogPermit>),
     Spooled(SpooledChunk),
     Backed(BackedChunk),
 }
@@ -141,13 +142,12 @@ impl Lookahead {
         join_task((&mut self.task).await)?
     }
 
-    /// A short backlog stays in memory. It may wait for the input, so it never fills the window.
-    fn try_acquire_window(&self, length: usize, backlog_count: u32) -> Option<WindowPermit> {
-        let window = self.client.write_state().uploader.get_window();
-        let share_bytes = length.max(MIN_WINDOW_SHARE);
-        let has_room = backlog_count < MAX_MEMORY_BACKLOG_COUNT
-            && window.get_available_bytes() >= RESERVED_WINDOW_BYTES + share_bytes;
-        has_room.then(|| window.acquire_bytes(share_bytes).now_or_never())?
+    /// A short backlog stays in memory.
+    fn try_acquire_window(&self, length: usize, backlog_count: u32) -> Option<BacklogPermit> {
+        let state = self.client.write_state();
+        let (window, share_bytes) = (state.uploader.get_window(), length.max(MIN_WINDOW_SHARE));
+        (backlog_count < MAX_MEMORY_BACKLOG_COUNT)
+            .then(|| state.backlog_window.try_acquire_bytes(window, share_bytes))?
     }
 
     /// Returns the bytes that may be in the client's temporary files, or in a backlog with a backing file.
@@ -213,7 +213,7 @@ async fn send_backlog(
         let (length, data) = backlog.pop_front().expect("an assigned chunk is known");
         let mut data = data.await?;
         let permit = match &mut data {
-            ChunkData::Memory(_, permit @ Some(_)) => permit.take().expect("it is checked"),
+            ChunkData::Memory(_, permit @ Some(_)) => permit.take().expect("it is checked").upload,
             _ => sender.acquire_window(length).await?,
         };
         let position = ChunkPosition { content_index, stored_index };

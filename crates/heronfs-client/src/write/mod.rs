@@ -3,6 +3,7 @@
 mod allocation;
 mod append;
 mod backing_file;
+mod backlog_window;
 mod batch;
 mod chunk;
 mod chunk_buffer;
@@ -40,6 +41,7 @@ pub(crate) struct WriteState {
     uploader: Uploader,
     /// The bytes in the temporary files of all uploads.
     spooled_bytes: Arc<AtomicU64>,
+    backlog_window: backlog_window::BacklogWindow,
     chunk_buffers: BufferPool,
     spare_blobs: allocation::SpareBlobs,
     pub directory_reservations: directory_reservation::DirectoryReservations,
@@ -51,6 +53,7 @@ impl WriteState {
         Self {
             uploader: Uploader::new(network),
             spooled_bytes: Arc::default(),
+            backlog_window: Default::default(),
             chunk_buffers: BufferPool::default(),
             spare_blobs: allocation::SpareBlobs::default(),
             directory_reservations: Default::default(),
