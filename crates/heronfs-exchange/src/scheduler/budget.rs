@@ -30,7 +30,7 @@ const MIN_SEGMENT_HOLDERS: f64 = 2.0;
 pub(super) const MIN_DEEP_HOLDERS: f64 = 3.0;
 /// Bounds the lookups and the connections of a stream.
 pub(super) const MAX_HORIZON_SEGMENTS: usize = 32;
-/// A stream that could not use its share of the link makes up for at most this much: 256 MiB.
+/// A stream whose sources could not fill its share of the link makes up for at most this much: 256 MiB.
 const MAX_SHARE_LAG_BLOCKS: u64 = 4096;
 /// The lead of a cache's disk over the holders. At 1.5, it has the time in which a holder reads a chunk.
 const SUPPLY_LEAD_FACTOR: f64 = 1.5;
@@ -114,6 +114,17 @@ impl Budget {
 }
 
 impl Scheduler {
+    /// Precedes the admission of blocks to a stream. One that needs none is new or has waited for its
+    /// consumer, so it has nothing to make up for, and takes the `share_position` of the furthest stream.
+    pub(super) fn resume_share(&mut self, stream_id: StreamId) {
+        let stream = &self.streams[&stream_id];
+        if stream.is_long && stream.needed_count == 0 {
+            let positions = self.streams.values().map(|stream| stream.share_position);
+            let position = positions.fold(self.budget.share_position as u64, u64::max);
+            self.streams.entry(stream_id).and_modify(|stream| stream.share_position = position);
+        }
+    }
+
     /// Returns the number of holders that fill one stream's share of the link.
     pub(super) fn count_stream_holders(&self) -> f64 {
         self.window.count_link_holders() / self.budget.count_shares()

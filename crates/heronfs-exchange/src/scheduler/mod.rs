@@ -237,9 +237,7 @@ impl Scheduler {
         if Self::is_long_stream(block_count) {
             self.budget.add_long_stream(block_count);
         }
-        let mut stream = Stream::new(block_count);
-        stream.share_position = self.budget.share_position as u64;
-        self.idle_streams.insert(stream_id, stream);
+        self.idle_streams.insert(stream_id, Stream::new(block_count));
         stream_id
     }
 

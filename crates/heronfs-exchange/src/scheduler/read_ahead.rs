@@ -37,6 +37,7 @@ impl Scheduler {
         fetch_index: usize,
         blocks: Range<u32>,
     ) {
+        self.resume_share(stream_id);
         let blob_id = self.streams[&stream_id].fetches[fetch_index].blob_id;
         let known = self.find_blocks(blob_id, blocks.clone()).into_iter();
         let known = known.map(|(index, block)| (index, block.clone())).collect();

@@ -27,6 +27,8 @@ pub struct ReadRequest {
     pub max_block_count: u64,
     /// The consumer's time for one block.
     pub consume_time: Duration,
+    /// The consumer pauses for this long after its first batch.
+    pub pause_time: Duration,
     /// Whether the job uses the scheduler of its host's peer, instead of a new process.
     pub uses_peer: bool,
 }
@@ -41,6 +43,7 @@ impl ReadRequest {
             stripe_width: 1,
             max_block_count: u64::MAX,
             consume_time: Duration::from_micros(65),
+            pause_time: Duration::ZERO,
             uses_peer: false,
         }
     }
@@ -143,7 +146,8 @@ impl DataPlane {
         }
         job.consumed_count += batch.len() as u64;
         self.traffic.delivered_block_count += batch.len() as u64;
-        let consumed_at = self.now + job.request.consume_time * batch.len() as u32;
+        let pause_time = std::mem::take(&mut job.request.pause_time);
+        let consumed_at = self.now + pause_time + job.request.consume_time * batch.len() as u32;
         self.schedule(consumed_at, move |plane| plane.request_batch(id, stream_id));
     }
 

@@ -10,6 +10,7 @@ mod index;
 mod large_peers;
 mod last_copies;
 mod leases;
+mod link_shares;
 mod lost_logs;
 mod random_runs;
 mod reads;
