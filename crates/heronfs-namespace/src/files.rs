@@ -258,6 +258,9 @@ impl WritableState<'_> {
             self.check_removable(&location.path, &existing.entry, is_directory)?;
             self.delete_entry(&location, existing, RetirementCause::Replacement)?;
         }
+        if is_directory {
+            self.check_moved_snapshots(source, node.subtree, &location.path)?;
+        }
         self.record_rename(source, &location.path, &node.entry)?;
         self.unlink_node(&source_location, &node)?;
         self.record_change(&mut node.entry);

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use self::keys::Site;
 use crate::error::{Result, StorageError, check_argument, check_limit};
 use crate::listing::collect_page;
+use crate::records::SubtreeBound;
 use crate::state::{State, Table, WritableState};
 
 /// Each snapshot has a range of numbers from here on. Those of `.snap` directories are below it.
@@ -26,6 +27,8 @@ const FIRST_RANGE_NUMBER: u64 = FIRST_SNAPSHOT_NUMBER + (1 << 62);
 const MAX_RANGE_ATTEMPTS: u64 = 256;
 /// Separates the name from the ID in the name of a snapshot whose own name is taken.
 const ALIAS_SEPARATOR: char = '~';
+/// The separator and the digits of an ID.
+const MAX_ALIAS_SUFFIX_BYTES: usize = 21;
 
 /// The part of the header that concerns snapshots.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +36,8 @@ pub(crate) struct SnapshotCounters {
     /// The last snapshot that was created, which is the stamp of each entry that is stored now.
     pub latest: SnapshotId,
     pub count: u64,
+    /// At least the [`SnapshotRecord::subtree`] of each snapshot.
+    pub max_subtree: SubtreeBound,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -47,6 +52,8 @@ pub(crate) struct SnapshotRecord {
     number_offset: u64,
     /// The path at which the directory was removed.
     removed_path: Option<VolumePath>,
+    /// At least the most that an entry adds to the path of the directory, with `.snap` and an alias.
+    subtree: SubtreeBound,
 }
 
 impl SnapshotRecord {
@@ -156,6 +163,33 @@ impl<T: Table> State<T> {
         })
     }
 
+    /// Refuses to move the directory `source`, whose descendants are within `subtree`, to `destination`
+    /// if a path in a snapshot that moves with it would exceed the limits, and so become unreadable.
+    pub fn check_moved_snapshots(
+        &self,
+        source: &VolumePath,
+        subtree: SubtreeBound,
+        destination: &VolumePath,
+    ) -> Result<()> {
+        let SnapshotCounters { count, max_subtree, .. } = self.header.snapshots;
+        let byte_count = destination.as_str().len() + subtree.byte_count + max_subtree.byte_count;
+        let depth = destination.names().count() + subtree.depth + max_subtree.depth;
+        if count == 0 || validate_path_size(byte_count, depth).is_ok() {
+            return Ok(());
+        }
+        let records = self.list_values(keys::snapshots())?;
+        for record in records.iter().filter(|record| record.removed_path.is_none()) {
+            if let Some(relative_path) = self.get_snapshot_directory(record)?.strip_prefix(source) {
+                let path = destination.join(relative_path)?;
+                validate_path_size(
+                    path.as_str().len() + record.subtree.byte_count,
+                    path.names().count() + record.subtree.depth,
+                )?;
+            }
+        }
+        Ok(())
+    }
+
     /// Returns a pseudorandom offset whose range no other snapshot overlaps. A number of a deleted
     /// snapshot, or of a lost log, is then as unlikely to denote another entry as a random one.
     fn select_number_offset(&self, snapshot_id: SnapshotId) -> Result<u64> {
@@ -194,14 +228,26 @@ impl WritableState<'_> {
         if self.find_entry(&path)?.is_some() {
             return Err(self.refuse(IndexError::AlreadyExists, &path));
         }
-        let (byte_count, depth) = (path.as_str().len(), path.names().count());
+        let (byte_count, depth) =
+            (path.as_str().len() + MAX_ALIAS_SUFFIX_BYTES, path.names().count());
         self.tighten_subtree_bound(&mut node, byte_count, depth)?;
-        validate_path_size(byte_count + node.subtree.byte_count, depth + node.subtree.depth)?;
+        let (byte_count, depth) =
+            (byte_count + node.subtree.byte_count, depth + node.subtree.depth);
+        validate_path_size(byte_count, depth)?;
+        let subtree = SubtreeBound {
+            byte_count: byte_count - location.path.as_str().len(),
+            depth: depth - location.ancestors.len(),
+        };
 
         let snapshot_id = SnapshotId(self.header.allocate_id());
         let count = self.header.snapshots.count + 1;
         check_limit("the number of snapshots in the volume", count, MAX_SNAPSHOTS)?;
-        self.header.snapshots = SnapshotCounters { latest: snapshot_id, count };
+        let SubtreeBound { byte_count, depth } = self.header.snapshots.max_subtree;
+        let max_subtree = SubtreeBound {
+            byte_count: byte_count.max(subtree.byte_count),
+            depth: depth.max(subtree.depth),
+        };
+        self.header.snapshots = SnapshotCounters { latest: snapshot_id, count, max_subtree };
         let record = SnapshotRecord {
             snapshot_id,
             name: name.clone(),
@@ -210,6 +256,7 @@ impl WritableState<'_> {
             root: node.entry,
             number_offset: self.select_number_offset(snapshot_id)?,
             removed_path: None,
+            subtree,
         };
         self.put(keys::snapshot(snapshot_id), &record)?;
         self.put(record.build_name_key(), &snapshot_id)?;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use heronfs_proto::index::*;
-use heronfs_proto::path::{MAX_PATH_DEPTH, VolumePath};
+use heronfs_proto::path::{MAX_PATH_BYTES, MAX_PATH_DEPTH, VolumePath};
 use redb::{ReadableDatabase, ReadableTable, TableDefinition};
 
 use crate::fixture::*;
@@ -268,4 +268,35 @@ fn snapshot_is_refused_for_an_invalid_name_a_file_or_paths_beyond_the_limits() {
     }
     let result = group.apply_mutation(build_creation("d", "s"));
     assert!(matches!(result, Err(IndexError::LimitExceeded { .. })), "{result:?}");
+}
+
+/// Otherwise a writer could make a snapshot unreadable for good, by a rename and a removal.
+#[test]
+fn rename_is_refused_if_it_takes_a_path_of_a_snapshot_beyond_the_limits() {
+    let long_prefix = format!("{}/", "n".repeat(199)).repeat(20);
+    let suffix_bytes = format!("/run/.snap/s~{}/sub/file", u64::MAX).len();
+    let build_long_path = |byte_count| format!("{long_prefix}{}", "n".repeat(byte_count));
+    let free_bytes = MAX_PATH_BYTES - long_prefix.len() - suffix_bytes;
+    let build_deep_path = |depth| vec!["d"; depth].join("/");
+    for (refused, accepted) in [
+        (build_deep_path(MAX_PATH_DEPTH - 4), build_deep_path(MAX_PATH_DEPTH - 5)),
+        (build_long_path(free_bytes + 1), build_long_path(free_bytes)),
+    ] {
+        let mut group = Group::create_volume();
+        group.put_file("project/run/sub/file", 1).unwrap();
+        group.put_file("other/file", 1).unwrap();
+        group.apply_mutation(build_creation("project/run", "s")).unwrap();
+        remove_tree(&mut group, "project/run/sub");
+        let build_move = |source, path: &str| Mutation::Rename {
+            source: parse_path(source),
+            destination: Destination { create_parents: true, ..parse_path(path).into() },
+        };
+        let message = group.apply_mutation(build_move("project", &refused)).unwrap_err();
+        assert!(message.to_string().contains("the limit is"), "{message}");
+        group.apply_mutation(build_move("project", &accepted)).unwrap();
+        remove_tree(&mut group, &accepted);
+        group.get_entry(&format!("{accepted}/run/.snap/s/sub/file")).unwrap();
+        assert_eq!(list_snapshot_paths(&group, "", true), [format!("{accepted}/run/.snap/s")]);
+        group.apply_mutation(build_move("other", &refused)).unwrap();
+    }
 }
