@@ -43,6 +43,7 @@ One build with ten guards removed failed 14 of the tests in `tests/test_sync.py`
 
 - The first download hung: `select` keeps a finished stream, which held the sender of the other one.
 - A large `undelete -r` failed if `cache-dir` did not exist. No test had a tree large enough to need a temporary file.
+- `--watch --checksum` compared only in its first pass. If that comparison failed, the next pass skipped the file and wrote the marker. The comparison now repeats until a pass has no failure.
 - A downloaded marker was named before the directories of its data were fsynced.
 
 ## What stands in the way

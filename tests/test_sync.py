@@ -400,6 +400,23 @@ def test_watch_stores_no_growing_file_even_if_its_time_is_old(trees):
     assert [json.loads(line)["size"] for line in lines.splitlines()] == [len(content)]
 
 
+def test_watch_repeats_a_failed_comparison_before_it_writes_the_marker(trees):
+    write_tree(trees.source, {"data": b"old"})
+    trees.upload()
+    write_tree(trees.source, {"data": b"new", "done": b""})
+    (trees.source / "data").chmod(0o200)
+    options = "--watch", "--checksum", "--min-age=0", "--last=done"
+    argv = [*WITHOUT_CAPABILITIES, BINARY, "sync", trees.source, trees.remote, *options]
+    with subprocess.Popen(argv, env=trees.cluster.environment, stderr=subprocess.PIPE) as watch:
+        try:
+            assert any(b"--last withholds" in line for line in watch.stderr)
+            (trees.source / "data").chmod(0o644)
+            wait_until(lambda: "done" in trees.list_files(), "the marker")
+        finally:
+            watch.terminate()
+    assert trees.cluster.run("cat", f"{trees.remote_path}/data").stdout == b"new"
+
+
 def test_watch_follows_a_remote_tree_and_outlasts_its_absence(trees):
     write_tree(trees.source, {"a": b"1", "b": b"2"})
     trees.upload()

@@ -133,6 +133,8 @@ pub struct TreeTransfer {
     observations: Arc<Observations>,
     mount_points: Option<Arc<MountPoints>>,
     has_warned: bool,
+    /// Whether the content of every file must be compared once.
+    requires_comparison: bool,
 }
 
 impl TreeTransfer {
@@ -147,6 +149,7 @@ impl TreeTransfer {
             observations: Arc::default(),
             mount_points: None,
             has_warned: false,
+            requires_comparison: true,
         }
     }
 
@@ -154,7 +157,7 @@ impl TreeTransfer {
     pub fn with_options(self, options: TransferOptions) -> Self {
         let mount_points = (self.direction == Direction::Upload)
             .then(|| MountPoints::load(&self.local, &self.remote, &options).into());
-        Self { options, mount_points, ..self }
+        Self { requires_comparison: options.compares_content, options, mount_points, ..self }
     }
 
     /// Runs passes until none is left that could make a change at once.
@@ -223,11 +226,13 @@ impl TreeTransfer {
         summary.add_all(stream::select_all([outcomes, errors.boxed_local()])).await?;
         let plan = planning.await??;
         summary.skipped_count += if counts_skipped_files { plan.skipped_count } else { 0 };
+        let is_comparing = self.options.compares_content || plan.compares_unchanged_file;
         let completion = Completion { endpoints: &endpoints, summary, progress, plan };
         let mut outcome = completion.complete_pass(&self.client).await?;
         self.observations = std::mem::take(&mut outcome.observations).into();
-        // A file that waits for its comparison has an observation.
-        self.options.compares_content = false;
+        // A file that waits for its comparison has an observation. One that has failed has none.
+        self.options.compares_content =
+            self.requires_comparison && is_comparing && summary.has_failures();
         Ok(outcome)
     }
 }

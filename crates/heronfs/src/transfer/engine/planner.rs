@@ -38,6 +38,8 @@ pub struct PassPlan {
     pub skipped_count: u64,
     pub deferred_count: u64,
     pub has_source_file: bool,
+    /// Whether a file is compared that a pass without `--checksum` would skip.
+    pub compares_unchanged_file: bool,
     pub needs_another_pass: bool,
     pub notices: Vec<String>,
 }
@@ -333,6 +335,11 @@ impl Planner {
             self.plan.skipped_count += 1;
             return self.count_descendants(1);
         };
+        self.plan.compares_unchanged_file |= action == Action::Compare
+            && pair
+                .destination
+                .as_ref()
+                .is_some_and(|it| it.state.modified == source.state.modified);
         let has_new_content = action != Action::SetAttributes;
         let marker_index = self.options.markers.find_match(key).filter(|_| has_new_content);
         let stable_time = self.previous.measure_stable_time(key, &source.state);
