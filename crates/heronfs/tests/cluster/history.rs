@@ -1,22 +1,31 @@
 //! A short run of the history checker: concurrent clients while random faults are injected.
 
+mod moving_tree;
+
 use std::time::Duration;
 
 use heronfs_bench::{RunOptions, record_history, record_history_beside};
 use heronfs_check::check_history;
+use heronfs_check::history::History;
 use tempfile::TempDir;
 
+use self::moving_tree::check_moving_tree;
 use crate::fixture::{PROGRAM, run_command, wait_until};
 use crate::upgrades::extract_archive;
 
 #[test]
 fn history_under_random_faults_keeps_every_promise() {
-    check_random_history(false);
+    let directory = TempDir::with_prefix("heronfs-history-").unwrap();
+    assert_no_violation(&record_history(&build_options(&directory, false)).unwrap());
 }
 
 #[test]
 fn history_with_snapshots_and_protection_keeps_every_promise() {
-    check_random_history(true);
+    let directory = TempDir::with_prefix("heronfs-history-").unwrap();
+    let options = build_options(&directory, true);
+    let history =
+        record_history_beside(&options, |cluster| check_moving_tree(cluster, options.duration));
+    assert_no_violation(&history.unwrap());
 }
 
 fn build_options(directory: &TempDir, has_snapshots: bool) -> RunOptions {
@@ -69,9 +78,8 @@ fn history_keeps_every_promise_while_the_volume_is_encrypted_under_faults() {
     assert!(report.violations.is_empty() && report.acknowledged_write_count > 0);
 }
 
-fn check_random_history(has_snapshots: bool) {
-    let directory = TempDir::with_prefix("heronfs-history-").unwrap();
-    let report = check_history(&record_history(&build_options(&directory, has_snapshots)).unwrap());
+fn assert_no_violation(history: &History) {
+    let report = check_history(history);
     assert!(report.violations.is_empty(), "{report}");
     assert!(report.acknowledged_write_count > 0 && !report.fault_counts.is_empty(), "{report}");
 }
