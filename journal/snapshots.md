@@ -83,7 +83,25 @@ With 100,000 mostly empty files, in one run, `ls -R` took 1.5 s, 1.8 s in the sn
 
 The model test passed 4,000 cases with another seed. With its usual seed it fails if the search ignores former parents, or does not narrow the interval at the current one.
 `heronfs-bench faults --snapshots --seed 5 --duration 3m --peers 12 --partitions`, with a mount and an S3 endpoint, had 11,191 operations, 11 faults and no violation.
-That checker has no quota and renames no directory; only the model test does.
+That checker has no quota and renames no directory. `history/moving_tree.rs` does both in a second volume, under the same faults, and compares each snapshot with the states of
+its one writer. Adding them to the checker would merge the directories, which it now checks one by one.
+
+## What an independent test found
+
+| attempt | result |
+|---|---|
+| Write a file through the mount for longer than `--after`, after an `fsync` | Its `close` failed, although the writer never paused: a draft reaches the index only at its commit. The mount now reports it every 4 s. |
+| Empty a directory, move it to depth 255, and remove it | Its snapshot was unreadable for good, and `du`, `fsck` and `snapshot list -r` of the volume failed. The rename is now refused. |
+| Delete the S3 marker of a directory with objects, and restore the snapshot | The marker did not return, and `diff` showed nothing: the directory stayed implicit. Fixed. |
+| Change a protected file by `cp`, `mv`, `rm -r` above it, `restore -r`, `snapshot restore`, a multipart upload that began earlier, a copy onto itself, or a leased mount | Each was refused. |
+| Aliases, removed directories and a real `.snap` through two mounts; a removed or revoked owner; zero retention under a quota | As documented. |
+| Pass a version number that a double has rounded | Exit code 3. A number is checked against its path, so it cannot select another file. |
+
+For the drafts, a periodic commit would publish partial files, and an exemption for the open file would let an old descriptor overwrite a protected one. The report is an empty change
+of attributes, so `restore -r --at` warns of an unknown earlier mode for the version that it has touched.
+
+For the renames, a snapshot's paths cannot go into its directory's subtree bound, because each further snapshot would add to it. The header keeps the largest one, so only a rename near the
+limits visits the snapshots.
 
 ## What stands in the way
 

@@ -123,6 +123,21 @@ def test_s3_lists_the_snapshot_of_a_removed_directory(cluster, s3, prefix):
     assert read_object(s3, f"{prefix}/run/.snap/s/file") == b"frozen"
 
 
+def test_restoration_returns_the_deleted_markers_of_directories_with_objects(cluster, s3, prefix):
+    remote, markers = f"/{BUCKET}/{prefix}", [f"{prefix}/", f"{prefix}/run/"]
+    for key in *markers, f"{prefix}/run/file":
+        s3.put_object(Bucket=BUCKET, Key=key, Metadata={"sample": "7"})
+    cluster.run("snapshot", "create", remote, "s")
+    for key in markers:
+        s3.delete_object(Bucket=BUCKET, Key=key)
+    assert cluster.run("snapshot", "diff", remote, "s").stdout == b"modified  run/\n"
+    cluster.run("snapshot", "restore", remote, "s")
+    assert list_keys(s3, f"{prefix}/") == [*markers, f"{prefix}/run/file"]
+    for key in markers:
+        assert s3.head_object(Bucket=BUCKET, Key=key)["Metadata"] == {"sample": "7"}
+    assert cluster.run("snapshot", "diff", remote, "s").stdout == b""
+
+
 def test_protected_file_is_refused_through_the_mount_and_s3(cluster, s3, prefix, request, tmp_path):
     remote, key = f"/{BUCKET}/{prefix}/raw", f"{prefix}/raw/movie"
     mount_point, cache_directory = tmp_path / "mount", tmp_path / "cache"
@@ -156,3 +171,24 @@ def test_protected_file_is_refused_through_the_mount_and_s3(cluster, s3, prefix,
     (raw / "new").write_bytes(b"new")
     assert (raw / "movie").read_bytes() == b"frames"
     assert list_recovery_files(cache_directory) == []
+
+
+def test_file_is_protected_only_after_the_last_write_of_a_mount(cluster, mount, prefix):
+    cluster.run("volume", "create", prefix)
+    cluster.run("protect", f"/{prefix}", "--after", "10s")
+    written, idle = mount / prefix / "written", mount / prefix / "idle"
+    wait_until(written.parent.exists, "the volume")
+    with open(written, "wb", buffering=0) as file, open(idle, "wb", buffering=0) as idle_file:
+        os.fsync(file.fileno())
+        os.fsync(idle_file.fileno())
+        idle_file.write(b"x")
+
+        def write_and_check_protection() -> bool:
+            file.write(b"x")
+            return not os.access(idle, os.W_OK)
+
+        wait_until(write_and_check_protection, "the protection of the idle file")
+        expected = b"x" * file.tell()
+        file.close()
+        cluster.run("unprotect", f"/{prefix}")
+    assert cluster.run("cat", f"/{prefix}/written").stdout == expected

@@ -2,7 +2,8 @@
 
 use futures::Stream;
 use heronfs_proto::index::{
-    MAX_PAGE_LENGTH, Mutation, Outcome, ProtectedDirectory, Protection, Query, Reply, UnixTime,
+    Attributes, Condition, MAX_PAGE_LENGTH, Mutation, Outcome, ProtectedDirectory, Protection,
+    Query, Reply, UnixTime,
 };
 use heronfs_proto::path::RemotePath;
 
@@ -56,6 +57,21 @@ impl Client {
             Err(Error::Index(error)) if error.get_restriction().is_some() => {
                 self.check_writable(&path.volume).await?;
                 check(None).await.map(drop)
+            }
+            result => result.map(drop),
+        }
+    }
+
+    /// Restarts the time after which the file `path` is protected, for a writer that has not committed
+    /// its latest writes. It has no effect on a file that is already protected, or below no protection.
+    pub async fn postpone_protection(&self, path: &RemotePath) -> Result<()> {
+        if self.lease_volume_info(&path.volume, |_| true).await?.protection_count == 0 {
+            return Ok(());
+        }
+        let query = Query::CheckChange { path: path.path.clone(), time: Some(UnixTime(i64::MAX)) };
+        match self.query(&path.volume, query).await {
+            Err(Error::Index(error)) if error.get_restriction().is_some() => {
+                self.set_attributes(path, Condition::Always, Attributes::default()).await.map(drop)
             }
             result => result.map(drop),
         }

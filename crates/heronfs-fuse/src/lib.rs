@@ -113,6 +113,7 @@ pub async fn serve_mount(
     });
     tokio::spawn(FileSystem::restore_expired_locks(Arc::downgrade(&file_system)));
     tokio::spawn(FileSystem::poll_open_files(Arc::downgrade(&file_system)));
+    tokio::spawn(FileSystem::postpone_protections(Arc::downgrade(&file_system)));
     tokio::spawn(FileSystem::poll_directories(Arc::downgrade(&file_system)));
     // On a single core, polling would only delay the program that sends the next request.
     if std::thread::available_parallelism().is_ok_and(|core_count| core_count.get() > 1) {

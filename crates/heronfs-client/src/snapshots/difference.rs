@@ -1,6 +1,7 @@
 //! Compares two trees of a volume by their entries in the index, without reading content.
 
 use std::cmp::Ordering;
+use std::collections::BTreeMap;
 
 use futures::future::ready;
 use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
@@ -21,6 +22,14 @@ pub struct Difference {
     pub new: Option<Entry>,
 }
 
+/// Omits the fields that a deleted S3 marker has left in its directory.
+pub(super) fn copy_visible_metadata(entry: &Entry) -> BTreeMap<String, String> {
+    match entry.is_plain_directory() {
+        true => entry.metadata.get_lasting_fields().to_attribute(),
+        false => entry.copy_metadata(),
+    }
+}
+
 impl Difference {
     /// Returns whether this is a directory.
     pub fn is_directory(&self) -> bool {
@@ -36,7 +45,7 @@ impl Difference {
         !has_same_content
             || old.mode != new.mode
             || old.modified != new.modified && !old.is_directory()
-            || old.copy_metadata() != new.copy_metadata()
+            || copy_visible_metadata(old) != copy_visible_metadata(new)
     }
 }
 

@@ -6,6 +6,7 @@ use heronfs_proto::index::{Attributes, Condition, Entry, IndexError, RemoveMode,
 use heronfs_proto::path::{Name, RemotePath};
 
 use super::Difference;
+use super::difference::copy_visible_metadata;
 use crate::{Client, Error, Result, WriteOptions};
 
 const MAX_CONCURRENT_CHANGES: usize = 128;
@@ -104,17 +105,25 @@ impl Client {
     ) -> Result<()> {
         let is_needed = |pair: &Difference| match (&pair.old, &pair.new) {
             (Some(old), Some(new)) if old.is_directory() => {
-                pair.is_change() || old.modified != new.modified
+                pair.is_change()
+                    || old.modified != new.modified
+                    || new.is_implicit() && !old.is_implicit()
             }
             _ => false,
         };
         let set_attributes = |Difference { path, old, .. }| async move {
             let Some(old) = old else { return Ok(0) };
             let (mode, modified) = (Some(old.mode), Some(old.modified));
-            let attributes = Attributes { mode, modified, metadata: Some(old.copy_metadata()) };
-            self.set_attributes(&target.join(&path)?, Condition::Always, attributes)
-                .await
-                .map(|_| 1)
+            let attributes =
+                Attributes { mode, modified, metadata: Some(copy_visible_metadata(&old)) };
+            let path = target.join(&path)?;
+            let new = self.set_attributes(&path, Condition::Always, attributes.clone()).await?;
+            // An implicit directory is no S3 marker, whatever its metadata.
+            if new.is_implicit() && !old.is_implicit() {
+                let options = WriteOptions { attributes, ..WriteOptions::default() };
+                self.create_directory(&path, options).await?;
+            }
+            Ok(1)
         };
         self.apply_to_pairs(source, target, is_needed, set_attributes).await?;
         set_attributes(Difference { path: String::new(), old: Some(root), new: None })

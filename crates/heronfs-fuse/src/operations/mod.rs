@@ -17,6 +17,7 @@ mod page_cache;
 mod permissions;
 mod polling;
 mod preload;
+mod protection;
 mod queueing;
 mod read;
 mod unreported_failures;
