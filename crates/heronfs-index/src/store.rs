@@ -37,6 +37,9 @@ pub(crate) use self::spare_copy::SpareCopy;
 use crate::IndexStorage;
 use crate::database::{Database, Pending, StorageResult, SyncNumber, read_without_writes};
 
+/// The only voter of an imported state. No incarnation has this ID, because theirs are random.
+const IMPORTED_MEMBER_ID: MemberId = MemberId(1);
+
 /// Everything durable about a group except its log entries and its state machine.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct GroupRecord {
@@ -221,6 +224,9 @@ impl Store {
             applied: self.record.applied,
             promised: self.record.promised,
             successors: successors.map(|(_, contact)| contact).collect(),
+            is_imported: self
+                .get_last_configuration()
+                .is_some_and(|configuration| configuration.voters.keys().eq([&IMPORTED_MEMBER_ID])),
             ..MemberState::default()
         }
     }
@@ -584,7 +590,7 @@ impl Store {
         local: Contact,
     ) -> StorageResult {
         self.record.promised = self.record.promised.max(Generation::from_term(position.term));
-        let voters = [(MemberId(1), local)].into();
+        let voters = [(IMPORTED_MEMBER_ID, local)].into();
         self.install_spare_slot(database, Configuration { position, voters, ..Default::default() })
     }
 

@@ -305,7 +305,7 @@ pub enum Reply {
     ByteCount(u64),
     /// The IDs of nodes, ascending.
     NodeIds(Vec<NodeId>),
-    /// For each segment of the request, the status of its blob and, if that is live, its hashes.
+    /// For each segment of the request, the status of its blob and the hashes that the index has.
     SegmentHashes(Vec<(BlobStatus, Vec<Hash>)>),
     /// Renames, by their time.
     Renames(Page<RenameRecord, VersionCursor>),

@@ -45,12 +45,14 @@ pub struct QuorumReply {
 impl QuorumReply {
     pub(super) fn new(sender: Sender, state: &MemberState) -> Self {
         let MemberState { position, is_at_first_address, .. } = *state;
+        // An import does not repair the disk that has lost the log.
+        let has_own_log = state.applied.index > 0 && !state.is_imported;
         Self {
             member_id: sender.member_id,
             contact: sender.contact,
             position,
-            has_log: state.applied.index > 0 && !state.has_failed_disk,
-            can_count_as_empty: !state.has_seen_large_cluster || state.applied.index > 0,
+            has_log: has_own_log && !state.has_failed_disk,
+            can_count_as_empty: !state.has_seen_large_cluster || has_own_log,
             is_at_first_address,
         }
     }

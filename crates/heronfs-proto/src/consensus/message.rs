@@ -189,6 +189,9 @@ pub struct MemberState {
     /// Whether its disk has stored nothing for 10 s. Its promise is then only in memory.
     #[serde(default)]
     pub has_failed_disk: bool,
+    /// Whether its state is from an export, and no forced recovery has followed.
+    #[serde(default)]
+    pub is_imported: bool,
 }
 
 /// The kinds of Raft messages that cross the network.

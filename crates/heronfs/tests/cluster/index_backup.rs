@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use age::secrecy::ExposeSecret;
 use age::x25519::Identity;
+use heronfs_client::ExportReader;
 use heronfs_proto::BlobId;
 use heronfs_proto::index::{BlobStatus, Query, Reply};
 use tokio::runtime::Runtime;
@@ -132,6 +133,69 @@ fn voter_that_returns_after_an_import_discards_its_later_log() {
     cluster.kill_peers(&[0, 1]);
     assert_eq!(cluster.list_paths("/data"), ["/data/exported", "/data/new"]);
     cluster.assert_content("/data/exported", b"exported");
+}
+
+/// Returns the export of `/data`, without encryption.
+fn export_plaintext(cluster: &TestCluster) -> Vec<u8> {
+    let (runtime, mut export) = (Runtime::new().unwrap(), Vec::new());
+    let (client, volume) = (create_admin_client(cluster, &runtime), "data".parse().unwrap());
+    runtime.block_on(client.export_index(Some(&volume), &mut export)).unwrap();
+    export
+}
+
+/// Imports `export`, and stops between its last page and the forced recovery.
+fn interrupt_import(cluster: &TestCluster, export: &[u8]) {
+    let runtime = Runtime::new().unwrap();
+    let client = create_admin_client(cluster, &runtime);
+    let mut import = Box::pin(client.import_index(ExportReader::new(export).unwrap()));
+    // The peer logs this before its reply, so no later request is sent.
+    let is_installed = || {
+        let mut logs = cluster.peers().iter().map(|it| fs::read_to_string(it.log_path()).unwrap());
+        logs.any(|log| log.contains("imported the index from an export"))
+    };
+    runtime.block_on(std::future::poll_fn(|context| match is_installed() {
+        true => std::task::Poll::Ready(()),
+        false => import.as_mut().poll(context).map(|result| panic!("the import ended: {result:?}")),
+    }));
+}
+
+#[test]
+fn import_that_stops_after_its_last_page_serves_nothing_and_a_repeat_restores_the_snapshots() {
+    let cluster = TestCluster::start(3);
+    let recipient = create_key(&cluster, "key");
+    cluster.put("/data/run/file", b"first");
+    cluster.run(&["snapshot", "create", "/data/run", "s"]).expect_success();
+    cluster.put("/data/run/file", b"second");
+    for (volume, file) in [("data", "data.age"), ("/", "root.age")] {
+        cluster.run(&["volume", "export", volume, file, &recipient]).expect_success();
+    }
+    let export = export_plaintext(&cluster);
+    destroy_indexes(&cluster, &[0, 1, 2]);
+    interrupt_import(&cluster, &export);
+    assert_eq!(cluster.run(&["ls", "/data", "--timeout=5s"]).exit_code(), Some(4));
+    import_index(&cluster, "/", "root.age").expect_success();
+    import_index(&cluster, "data", "data.age").expect_success();
+    cluster.put("/data/run/file", b"third");
+    cluster.run(&["snapshot", "create", "/data/run", "t"]).expect_success();
+    cluster.run(&["volume", "recover", "data", "--confirm"]).expect_success();
+    cluster.assert_content("/data/run/.snap/s/file", b"first");
+    cluster.assert_content("/data/run/.snap/t/file", b"third");
+}
+
+#[test]
+fn imported_state_counts_as_an_empty_disk_in_an_ordinary_recovery() {
+    let cluster = TestCluster::start(5);
+    let export = export_plaintext(&cluster);
+    cluster.put("/data/earlier", b"earlier");
+    wait_for_current_voters(&cluster);
+    cluster.kill_peers(&[3, 4]);
+    cluster.put("/data/acknowledged", b"only on the first three peers");
+    destroy_indexes(&cluster, &[0, 1, 2]);
+    interrupt_import(&cluster, &export);
+    cluster.restart_peers(&[3, 4]).unwrap();
+    assert_eq!(cluster.run(&["ls", "/data", "--timeout=10s"]).exit_code(), Some(4));
+    cluster.run(&["volume", "recover", "data", "--force"]).expect_success();
+    assert_eq!(cluster.list_paths("/data"), ["/data/earlier"]);
 }
 
 #[test]
