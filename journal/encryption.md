@@ -87,3 +87,26 @@ The history checker found no violation in runs of 12 s, 60 s and 60 s, with 4,35
 
 The fuzz target `index_export` ran 11 million inputs in 2 minutes, and `namespace`, with `ReplaceBlob` in its seeds, 44,000. Neither failed. Each record has a checksum, so the first
 rarely gets a changed record past the validator. A record with a valid checksum and inconsistent content is imported, as it would be in a Raft snapshot.
+
+## Independent review
+
+A model that had not written the code read it against the design, and ran the experiments below. It found no reuse of a key and counter, and no wrong plaintext.
+
+| question | finding |
+|---|---|
+| Can a key and counter encrypt different bytes? | No. One `ChunkSender` owns a key, takes each stored index once, and reads its source once for it; retries send that ciphertext. Edits, parts, packed files, queued commits, recovery files and conversions each start a new sender, and no key is stored before the commit. `hash_stored_chunk` does encrypt local bytes with a stored key, but only a hash leaves it, and that stays in the process. |
+| Can a key be dropped from a commit? | No. A set key makes the request one of level 3, which a leader below that level refuses. |
+| Can ciphertext be delivered, or be decrypted twice? | No. Blocks leave the exchange at two places, `deliver_block` and `get_cached_pieces`, and each takes the blob ID and its key together. Sibling prefetch, the mount and S3 only see their output. A missing key is an error. Leased pages and opens substitute replacements before the reader's level is checked. |
+| Does `Reply::list_blobs_mut` miss a reply? | No. Its wildcard arm covers only replies without extents, and those that substitute their own. A new variant with entries must be added by hand. |
+| Who gets a key? | Opens, renewals and leased pages, after the check of the grant; voters; and an administrator's export. A storage peer may send none of those requests. `Debug` omits keys and exported pages, and no log statement prints a message. |
+| Is a key discarded? | Its only record is deleted with the last reference, and a replacement's with the original's. Logs, free pages and exports keep it, as `security.md` states. |
+| Roles | The transport checks a storage peer's requests against one list of permitted ones, and the index service refuses every group request but `GetStatus` to all but administrators. `ReplaceBlob` and `ListPlaintextBlobs` need an administrator. |
+
+| experiment | result |
+|---|---|
+| Two concurrent conversions of 484 blobs from a client of 0.2.0, at retention 0, beside three mounts, edits, copies, a snapshot, `sync --checksum`, `check` and `fsck` | No wrong byte, and no plaintext 30 s after the start. **`fsck` reported a file as unreadable** in 1 of 43 runs: it had listed the original. It now checks the replacement. |
+| Release 0.2.0 on converted files: `cat`, `cp`, an edit, an append, a file that was open before | Each fails, and changes nothing. |
+| An import that stops after its last page, of a volume with snapshots | It serves nothing, and a repeat restores the snapshots. |
+| The same after 3 of 5 disks were lost, and then the other 2 voters return | **An ordinary recovery succeeded,** without an epoch and without a write that only the lost disks had. The import had turned the third empty disk into an old one. A member now reports that its state is imported, and counts as empty. |
+
+`cargo deny check` passes for licenses, bans and sources. Its advisories were not checked, because their database was unreachable.
