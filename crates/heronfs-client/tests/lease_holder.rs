@@ -1,6 +1,6 @@
 //! The holder of directory leases against replies in orders that random runs rarely reach.
 
-use heronfs_client::sequence::{LeaseHolder, Miss, OwnWrite};
+use heronfs_client::sequence::{LeaseHolder, Miss, OwnWrite, SentRequest};
 use heronfs_proto::index::*;
 use heronfs_proto::path::VolumePath;
 use heronfs_proto::{BootTime, ClusterParameters};
@@ -20,8 +20,8 @@ fn build_reply(recalls: Vec<Recall>, page: Option<LeasedPage>) -> LeaseReply {
     LeaseReply { position: Some(position), recalls, is_renewed: true, page: page.map(Box::new) }
 }
 
-/// Leases the root directory, after `recalls`. Its only file has `version`.
-fn lease_root(holder: &mut LeaseHolder, recalls: Vec<Recall>, version: u64) {
+/// Returns a read of the root directory, and a page in which its only file has `version`.
+fn start_root_read(holder: &mut LeaseHolder, version: u64) -> (SentRequest, LeasedPage) {
     let read =
         DirectoryRead { directory: NodeId::ROOT, name: None, start_after: String::new(), limit: 9 };
     let page = LeasedPage {
@@ -31,7 +31,12 @@ fn lease_root(holder: &mut LeaseHolder, recalls: Vec<Recall>, version: u64) {
         next: None,
         capability: Default::default(),
     };
-    let sent = holder.start_request(NOW, LeaseAction::Read(read));
+    (holder.start_request(NOW, LeaseAction::Read(read)), page)
+}
+
+/// Leases the root directory, after `recalls`.
+fn lease_root(holder: &mut LeaseHolder, recalls: Vec<Recall>, version: u64) {
+    let (sent, page) = start_root_read(holder, version);
     holder.handle_reply(NOW, &sent, build_reply(recalls, Some(page)));
 }
 
@@ -88,4 +93,16 @@ fn renewal_from_before_a_suspension_does_not_resume_the_session() {
     let later = holder.start_request(NOW, LeaseAction::Renew);
     holder.handle_reply(NOW, &later, build_reply(Vec::new(), None));
     assert_eq!(find_version(holder), Ok(2));
+}
+
+#[test]
+fn delayed_page_of_an_ended_session_does_not_undo_an_acknowledged_recall() {
+    let holder = &mut LeaseHolder::new(LeaseHolderId(1), ClusterParameters::default().chunk_size);
+    let (delayed, outdated_page) = start_root_read(holder, 2);
+    lease_root(holder, vec![Recall::Directory(NodeId::ROOT)], 3);
+    // The next leader has no session of this holder.
+    let renewal = holder.start_request(NOW, LeaseAction::Renew);
+    holder.handle_reply(NOW, &renewal, LeaseReply::default());
+    holder.handle_reply(NOW, &delayed, build_reply(Vec::new(), Some(outdated_page)));
+    assert!(matches!(find_version(holder), Err(Miss::Request(LeaseAction::Read(_)))));
 }

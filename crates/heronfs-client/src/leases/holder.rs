@@ -78,6 +78,8 @@ pub struct LeaseHolder {
     request_count: u64,
     /// The number of the last [`LeaseAction::Suspend`]. No earlier request renews the session.
     suspension_number: u64,
+    /// The number of the last request before the session changed. No reply up to it changes that again.
+    session_change_number: u64,
     directories: Directories,
     refusals: HashMap<NodeId, BootTime>,
     write_count: u32,
@@ -111,6 +113,7 @@ impl LeaseHolder {
             expiry: BootTime::ZERO,
             request_count: 0,
             suspension_number: 0,
+            session_change_number: 0,
             directories: Directories::default(),
             refusals: HashMap::new(),
             write_count: 0,
@@ -147,11 +150,7 @@ impl LeaseHolder {
     pub fn handle_reply(&mut self, now: BootTime, sent: &SentRequest, reply: LeaseReply) {
         let (SentRequest { request, requested_at }, LeaseReply { position, recalls, .. }) =
             (sent, &reply);
-        let get_session_id = |position: Option<RecallPosition>| position.map(|it| it.session_id);
-        let session_id = get_session_id(self.position);
-        if request.holder_id != self.holder_id
-            || ![request.position, *position].map(get_session_id).contains(&session_id)
-        {
+        if request.holder_id != self.holder_id {
             return;
         }
         match self.position.zip(*position).filter(|(own, it)| own.session_id == it.session_id) {
@@ -167,9 +166,12 @@ impl LeaseHolder {
                     }
                 }
             }
+            None if self.position == *position => {}
+            // It may be from an ended session, and lack a recall that this holder has acknowledged.
+            None if request.number <= self.session_change_number => return,
             None => {
                 self.directories.remove_all();
-                self.expiry = BootTime::ZERO;
+                (self.expiry, self.session_change_number) = (BootTime::ZERO, self.request_count);
             }
         }
         self.position = *position;
