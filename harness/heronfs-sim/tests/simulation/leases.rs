@@ -6,7 +6,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use heronfs_proto::ClusterParameters;
-use heronfs_proto::index::{Attributes, Condition, Mutation, Query, Reply};
+use heronfs_proto::consensus::{MessageBody, RaftMessageKind};
+use heronfs_proto::control::PeerMessage;
+use heronfs_proto::index::{
+    Attributes, Condition, DirectoryRead, LeaseAction, LeaseHolderId, LeaseRequest, Mutation,
+    NodeId, Outcome, Query, Reply,
+};
 use heronfs_proto::path::VolumePath;
 use heronfs_sim::{HostId, SharedLeases, Simulation, run_lease_seed};
 
@@ -57,10 +62,14 @@ fn start_cluster(seed: u64, reader_count: usize) -> (Cluster, Vec<Reader>) {
     (cluster, readers)
 }
 
+fn build_creation(name: &str) -> Mutation {
+    let (destination, attributes) = (build_path(name).path.into(), Attributes::default());
+    Mutation::CreateDirectory { destination, attributes }
+}
+
 fn measure_write(cluster: &mut Cluster, name: &str) -> Duration {
     let (path, client, start) = (build_path(name), cluster.client, cluster.now());
-    let (destination, attributes) = (path.path.into(), Attributes::default());
-    let mutation = Mutation::CreateDirectory { destination, attributes };
+    let mutation = build_creation(name);
     cluster.run_operation(client, async move |io| io.mutate(&path.volume, mutation).await).unwrap();
     cluster.now() - start
 }
@@ -207,4 +216,95 @@ fn write_behind_the_rename_of_its_ancestor_waits_for_the_holders_of_its_director
         |_| (build_path("directory").path, build_path("moved").path),
         |_| build_path("moved/first").path,
     );
+}
+
+/// A holder that receives recalls only with the replies to its lookups.
+fn add_silent_holder(cluster: &mut Cluster, holder_id: u64) -> (HostId, SharedLeases) {
+    let chunk_size = ClusterParameters::default().chunk_size;
+    (cluster.add_client(), SharedLeases::new(build_path("").volume, holder_id, chunk_size))
+}
+
+/// Returns whether the leases of `holder` show that `path` has no entry.
+fn is_absent(cluster: &mut Cluster, holder: &(HostId, SharedLeases), path: &VolumePath) -> bool {
+    let ((host_id, leases), path) = (holder.clone(), path.clone());
+    cluster.run_operation(host_id, async move |io| {
+        matches!(leases.search_leases(&io, |it, now| it.find_child(now, &path)).await, Some(None))
+    })
+}
+
+/// Elects the follower `follower_index`, which no heartbeat has told of a lease. Returns whether that
+/// lease was still in use.
+fn check_uninformed_leader(follower_index: usize) -> bool {
+    let (mut cluster, _) = start_cluster(7, 0);
+    let (holder, leader) =
+        (add_silent_holder(&mut cluster, 1), cluster.find_leader(get_group()).unwrap());
+    let mut followers = cluster.list_voters(get_group()).into_iter().filter(|it| *it != leader);
+    let successor = followers.nth(follower_index).unwrap();
+    cluster.advance_time(SECOND);
+    cluster.set_message_filter(move |source, destination, message| {
+        let PeerMessage::Consensus(message) = message else { return false };
+        let MessageBody::Raft(message) = &*message.body else { return false };
+        let is_candidacy = matches!(message.kind, RaftMessageKind::PreVote | RaftMessageKind::Vote);
+        (source, destination) == (leader, successor) || is_candidacy && source != successor
+    });
+    let (path, start) = (build_path("file").path, cluster.now());
+    assert!(is_absent(&mut cluster, &holder, &path));
+    cluster.kill_peer(leader);
+    cluster.wait_until(30 * SECOND, |it| it.find_leader(get_group()) == Some(successor));
+    let is_in_use = cluster.now() - start < 3 * SECOND / 4;
+    measure_write(&mut cluster, "file");
+    assert!(!is_absent(&mut cluster, &holder, &path));
+    is_in_use
+}
+
+#[test]
+fn leader_that_has_missed_the_heartbeats_learns_of_the_leases_from_its_votes() {
+    assert!((0..8).any(check_uninformed_leader), "each election has outlasted the lease");
+}
+
+#[test]
+fn request_with_the_largest_number_decides_whether_a_session_is_suspended() {
+    use LeaseAction::{Renew, Suspend};
+    let read =
+        DirectoryRead { directory: NodeId::ROOT, name: None, start_after: String::new(), limit: 1 };
+    for (later, delayed) in [(Renew, Suspend), (Suspend, Renew)] {
+        let ((mut cluster, _), is_suspended) = (start_cluster(9, 0), later == Suspend);
+        let requests = [(1, LeaseAction::Read(read.clone())), (3, later), (2, delayed)];
+        let holder = cluster.add_client();
+        cluster.run_operation(holder, async move |io| {
+            for (number, action) in requests {
+                let request =
+                    LeaseRequest { holder_id: LeaseHolderId(1), number, position: None, action };
+                io.query(&build_path("").volume, Query::Lease(request)).await.unwrap();
+            }
+        });
+        let delay = measure_write(&mut cluster, "file");
+        assert_eq!(delay < SECOND / 2, is_suspended, "{delay:?}");
+    }
+}
+
+#[test]
+fn delayed_write_waits_for_the_holders_of_a_directory_that_is_newer_than_its_prediction() {
+    let (mut cluster, _) = start_cluster(8, 0);
+    let [creator, reader] = [1, 2].map(|holder_id| add_silent_holder(&mut cluster, holder_id));
+    let (client, new_path) = (cluster.client, build_path("new/child"));
+    assert!(is_absent(&mut cluster, &creator, &new_path.path));
+    let volume = new_path.volume.clone();
+    cluster.start_operation(client, async move |io| {
+        io.mutate(&volume, build_creation("new/child")).await.unwrap()
+    });
+    cluster.advance_time(SECOND / 2);
+    // The creator's own write does not wait for its lease, so it overtakes the other one.
+    let outcome = cluster.run_operation(creator.0, async move |io| {
+        creator.1.apply_mutation(&io, build_creation("new")).await
+    });
+    let Ok(Outcome::Entry(directory)) = outcome else { panic!("{outcome:?}") };
+    let path = VolumePath::from_node(directory.node_id()).join("child").unwrap();
+    // The waiting write must recall this lease, which it may do before the reply.
+    is_absent(&mut cluster, &reader, &path);
+    cluster.run_operation(client, async move |io| {
+        let query = Query::Stat { path: new_path.path, version: None };
+        while io.query(&new_path.volume, query.clone()).await.is_err() {}
+    });
+    assert!(!is_absent(&mut cluster, &reader, &path));
 }
