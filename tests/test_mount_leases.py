@@ -7,6 +7,7 @@ import stat
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from itertools import count
 from pathlib import Path
 
 import pytest
@@ -151,6 +152,22 @@ def test_open_file_of_a_run_keeps_its_name_from_another_mount(directory, second_
     os.write(descriptor, b"content")
     os.close(descriptor)
     assert directory.read_remote("run/pending") == b"content"
+
+
+def test_creation_that_a_paused_run_blocks_reports_that_cause(cluster, prefix, tmp_path):
+    with cluster.start_mount(tmp_path / "mount") as daemon:
+        directory, indexes = create_directory(cluster, tmp_path / "mount", prefix), count()
+
+        # A busy machine can end the run before the pause.
+        def is_creation_blocked() -> bool:
+            run = f"run-{next(indexes)}"
+            start_run_of_creations(directory / run)
+            with pause_processes([daemon.pid]):
+                result = directory.run("mkdir", f"{run}/other", "--timeout", "3s", check=False)
+            return result.returncode == 4 and b"another client is creating files" in result.stderr
+
+        wait_until(is_creation_blocked, "an error that names the reservation")
+        directory.run("mkdir", f"run-{next(indexes) - 1}/other")
 
 
 def test_names_and_directory_of_a_run_are_free_after_their_removal(directory, second_directory):

@@ -37,7 +37,8 @@ enum Phase {
     Probe(IndexCall),
     Confirm(CopyCheck),
     Mutate(IndexCall, RequestId),
-    Abort(IndexCall),
+    /// With the reason for which the mutations got no outcome.
+    Abort(IndexCall, String),
     Reconfirm(CopyCheck, MutationResults),
     Finished,
 }
@@ -220,21 +221,23 @@ impl MutateCall {
             },
             Phase::Mutate(call, request_id) => match self.calls.drain_child(call)? {
                 Ok(response) => response.result.map_err(Error::from).and_then(extract_results),
-                Err(RoutingError::Unavailable { may_be_delivered: true, .. }) => {
+                Err(RoutingError::Unavailable { may_be_delivered: true, cause }) => {
                     let request = IndexRequest::Abort(*request_id);
                     let timeout = self.timeout / ABORT_TIMEOUT_DIVISOR;
-                    return Some(Phase::Abort(self.start_index_call(now, request, timeout)));
+                    return Some(Phase::Abort(self.start_index_call(now, request, timeout), cause));
                 }
                 Err(error) => Err(error.into()),
             },
-            Phase::Abort(call) => match self.calls.drain_child(call)?.map(|reply| reply.result) {
-                Ok(Ok(reply)) => extract_results(reply),
-                Ok(Err(IndexError::Aborted)) => {
-                    Err(Error::Unavailable("the commit timed out and was aborted".to_owned()))
+            Phase::Abort(call, cause) => {
+                match self.calls.drain_child(call)?.map(|reply| reply.result) {
+                    Ok(Ok(reply)) => extract_results(reply),
+                    Ok(Err(IndexError::Aborted)) => Err(Error::Unavailable(format!(
+                        "the commit timed out and was aborted: {cause}"
+                    ))),
+                    Ok(Err(error)) => Err(Error::OutcomeUnknown(error.to_string())),
+                    Err(error) => Err(Error::OutcomeUnknown(error.to_string())),
                 }
-                Ok(Err(error)) => Err(Error::OutcomeUnknown(error.to_string())),
-                Err(error) => Err(Error::OutcomeUnknown(error.to_string())),
-            },
+            }
             Phase::Reconfirm(check, results) => {
                 let outcome = self.calls.drain_child(check)?.map_err(|error| {
                     Error::OutcomeUnknown(format!("the commit was applied late, and then {error}"))
@@ -305,7 +308,7 @@ impl Procedure for MutateCall {
             call.handle_response(now, call_id, result.clone());
         }
         match &mut self.phase {
-            Phase::Probe(call) | Phase::Mutate(call, _) | Phase::Abort(call) => {
+            Phase::Probe(call) | Phase::Mutate(call, _) | Phase::Abort(call, _) => {
                 call.handle_response(now, call_id, result);
             }
             Phase::Confirm(check) | Phase::Reconfirm(check, _) => {
@@ -321,7 +324,7 @@ impl Procedure for MutateCall {
             call.handle_timeout(now);
         }
         match &mut self.phase {
-            Phase::Probe(call) | Phase::Mutate(call, _) | Phase::Abort(call) => {
+            Phase::Probe(call) | Phase::Mutate(call, _) | Phase::Abort(call, _) => {
                 call.handle_timeout(now);
             }
             Phase::Confirm(check) | Phase::Reconfirm(check, _) => check.handle_timeout(now),
@@ -332,7 +335,9 @@ impl Procedure for MutateCall {
 
     fn poll_timeout(&self) -> Option<BootTime> {
         match &self.phase {
-            Phase::Probe(call) | Phase::Mutate(call, _) | Phase::Abort(call) => call.poll_timeout(),
+            Phase::Probe(call) | Phase::Mutate(call, _) | Phase::Abort(call, _) => {
+                call.poll_timeout()
+            }
             Phase::Confirm(check) | Phase::Reconfirm(check, _) => {
                 let append_time = self.hash_append.as_ref().and_then(IndexCall::poll_timeout);
                 check.poll_timeout().into_iter().chain(append_time).min()
