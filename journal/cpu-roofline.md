@@ -124,3 +124,14 @@ so their difference is probably that of two rings. The goal of 1.25 is missed, a
 - **Encrypted blocks pass through TLS again.** Sending them beside the TLS stream would permit `sendfile`, and save a holder about half of its 0.8 and a reader 0.1 (estimated from the profile). That changes the wire format.
 - **Decryption in place** after the client's verification would save about 0.05. The blob's cipher costs a read 0.12, and the writer 0.05 and a second hash of unstriped chunks.
 - **`fallocate`** costs a holder on tmpfs about 0.15 for each copy (estimated). It stays, because it helps on every real disk.
+
+## Independent test
+
+One run each, of an optimized build on a loaded machine with one loader. None returned a wrong byte, mixed two versions or acknowledged a lost write.
+
+| tried | result |
+|---|---|
+| About 650 scans of 100 MiB by `read`, `O_DIRECT`, a mapping and `sendfile`, beside replacements, appends by another mount, local writes, truncations, a killed watchdog and a paused daemon | A loader ran 27% to 39% of the time. Only truncations gave short reads and `SIGBUS`. |
+| 45 files with random writes, appends, truncations, reads and `fsync` against a model, while the spool's disk became full for up to 2 ms in every 15 | 43 were right. In the other 2, a write and the `close` both failed with `ENOSPC`. With `--spool-limit 20MiB` all 45 were right. |
+| The daemon is killed during 12 calls of `close`, and after 12 checkpoints of a file that is being written | The next mount committed each closed file whole, and each recovery file was a prefix. |
+| 36 reads through a private cache while 71 of its files were corrupted, truncated or removed, and its pages evicted | All were right, and none took 6 s. |

@@ -37,3 +37,14 @@ All four are fixed; on 1f4154f the same 10,000 had no failure. Four histories wi
 | 1547 | A listing during the mount's own commit gave the file a new inode number. |
 | 1913 | `copy_file_range` ignored `O_DSYNC`. |
 | 7032 | For 1 s, another mount got `ENOENT` below a directory that was removed and created again. |
+
+# The wait for 6 copies
+
+A run of `weekend` did not end in 420 s. The fill was not stuck: with 19 files, 99.9% of the chunks had 6 copies within 10 s of the preload. But the uploads had scattered each segment over a median of 14 holders.
+Tier moves and merges then drop a copy before they refill it, so 7% to 39% of the chunks had 5 copies in each of 12 samples. After 2 minutes the median was 11 holders, which extrapolates to over 5 minutes of moves.
+The testbed waited for one sample with 6 copies of every chunk. It now waits until each chunk has had 6 in some sample, so the load starts while segments still move.
+
+| measured once, saturated cores, seed 1, 9 index peers | preload | wait | reads, failed | slowest first read | p99 of rereads |
+|---|---|---|---|---|---|
+| 14 files, before uploads kept their tiers | 47 s | 7 s | 582, 0 | 1.46 | 0.96 |
+| 24 files, at 63b54475 | 71 s | 28 s | 637, 0 | 1.18 | 0.99 |

@@ -81,3 +81,8 @@ The client pays for the second hash, and a pipe for its temporary files. The cau
 
 A holder that stalls is replaced for the rest of its segment. With 30 peers on 4 shared cores, 2 of 30 segments had 7 holders, and each chunk had 6 copies. That had not changed after 50 s:
 replica control counts chunks, so it has no reason to merge two partial holders. A move of the smaller part would do it, and was not built.
+
+## Backlogs in a window that shrinks
+
+A backlog in memory left 32 MiB of the upload window free, but of its size at that time. The window falls from up to 320 MiB to 64 when chains end or a small file lowers the link's rate.
+Three paused writers with 6 chunks each, or one with chunks of 16 MiB, could then hold all of it. This is from reading, and was not reproduced in a cluster. All backlogs of a client now share 32 MiB.

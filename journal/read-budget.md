@@ -93,3 +93,21 @@ At 25 times, choosing requests first took about 10 µs for each block in the sim
 core-seconds per GB, against 2.93 at 0.56 (measured, medians of 5).
 
 The scheduler did not get smaller. Three modules of hedges became one, but the floor, the crowd's rules and the stall guard stayed, and it has about 125 constants instead of 102.
+
+## Independent test
+
+**The catch-up had no condition.** A job that resumed after a pause, or started beside a slow consumer, got every request for up to 256 MiB. A stream that needs no block now joins the furthest one.
+
+| simulated | before | after |
+|---|---|---|
+| A read of 768 MiB beside a job that resumes near its end | 1.51 | 1.11 |
+| The same beside a slow consumer and a job that starts near its end | 1.43 | 1.08 |
+| `faculty`, striped: p99, and the most MiB of one stream | 1.041, 921 | 1.026, 527 |
+
+Letting each stream keep every fourth turn gained nothing beside a job whose holders had stalled, and was not kept.
+
+**Claims.** Simulated, 3 readers of a file had 1.04 to 1.19 while a fourth powered off, fell to 5% or 0.1% of its uplink, or stopped reading; without a fault, 1.04 to 1.09.
+Measured once on saturated cores, 6 readers of 1.5 GiB at 10 times all got the right bytes while one's peer was paused for 8 s and another's was killed. Those two took 17.4 and 18.0 s, the others 15.3 to 15.9 s, and the link needs 13.2 s.
+
+**The peer misses the target of 384 MiB.** Its resident memory was 1,076 MiB for one striped stream at 10 times, and 1,647 MiB among those 6 readers (measured). The tables above count only the read-ahead, and the rest are past blocks.
+Keeping those only for known readers or with several jobs would free them for a lone stream. It took the simulated p99 of `rereads` from 1.17 to 1.22 and its p90 from 1.065 to 1.085, and left the p99 of `lone-jobs` at 1.13. It was not kept.
