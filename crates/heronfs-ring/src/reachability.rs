@@ -92,6 +92,13 @@ impl Reachability {
         if peers.iter().any(|peer| peer.host_id != view.local().host_id) {
             peers.retain(|peer| peer.host_id != view.local().host_id);
         }
+        // A tie keeps the state, so a storage peer that lies could keep every detached peer detached.
+        if self.is_unreachable
+            && let [first, second] = peers[..]
+            && first.storage_only != second.storage_only
+        {
+            peers.retain(|peer| !peer.storage_only);
+        }
         peers.shuffle(random);
         peers.truncate(if self.vote.is_some() { VOTER_COUNT } else { 1 });
         if let Some(vote) = &mut self.vote {

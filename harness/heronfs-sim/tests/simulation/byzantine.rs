@@ -193,3 +193,20 @@ fn dead_blobs_are_reclaimed_beside_a_false_holder_that_announces_epochs() {
 fn random_runs_with_a_byzantine_peer_violate_nothing() {
     (0..4).for_each(|seed| _ = run_seed_with_byzantine_peer(seed));
 }
+
+#[test]
+fn detached_peers_return_if_one_index_peer_reaches_them_despite_false_dial_results() {
+    let config = SimulationConfig { index_peer_count: 3, ..SimulationConfig::new(1) };
+    let mut cluster = Cluster::start_with_config(config, 5);
+    cluster.compromise_peer(HostId(4), &[RingGossip]);
+    let host_ids = [1, 2, 3].map(HostId);
+    for is_enabled in [true, false] {
+        for host_id in host_ids {
+            cluster.set_firewall(host_id, is_enabled);
+        }
+        cluster.wait_until(120 * SECOND, |cluster| {
+            let mut cores = host_ids.iter().map(|&host_id| cluster.get_core(host_id).unwrap());
+            cores.all(|core| core.has_fault(heronfs_peer::PeerFault::Unreachable) == is_enabled)
+        });
+    }
+}
