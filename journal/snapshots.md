@@ -84,7 +84,7 @@ With 100,000 mostly empty files, in one run, `ls -R` took 1.5 s, 1.8 s in the sn
 The model test passed 4,000 cases with another seed. With its usual seed it fails if the search ignores former parents, or does not narrow the interval at the current one.
 `heronfs-bench faults --snapshots --seed 5 --duration 3m --peers 12 --partitions`, with a mount and an S3 endpoint, had 11,191 operations, 11 faults and no violation.
 That checker has no quota and renames no directory. `history/moving_tree.rs` does both in a second volume, under the same faults, and compares each snapshot with the states of
-its one writer. Adding them to the checker would merge the directories, which it now checks one by one.
+its one writer. Adding them to the checker would merge the directories, which it now checks one by one. It fails if the search ignores former parents.
 
 ## What an independent test found
 
