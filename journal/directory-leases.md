@@ -67,7 +67,7 @@ A SQLite insert still takes 36 round trips, in the commits for its locks, its jo
 | A new ID after an unknown outcome | 92 |
 | Writes behind the rename of a file, and of a directory; the removal of implicit parents | None. Each now has a test that fails without it. |
 | An outcome is not cached after an overlapping write, or under a later lease | None. Likewise. |
-| Directories that are newer than a prediction; a delayed suspension at the leader; the time in a vote | None, and no test covers them. |
+| Directories that are newer than a prediction; a delayed suspension at the leader; the time in a vote | None. Likewise. |
 
 ## Results
 
@@ -92,6 +92,29 @@ longer and uneven, so MooseFS's time in the same run is in parentheses.
 **300 readers.** Each looked up a file of the writer's directory twice a second, on the writer's 4 cores. In five alternating rounds of 3 s the writer stored 2,783 files alone and 2,678 beside them, 4% fewer.
 Single rounds ranged from 38% fewer to 51% more, so this does not prove a bound of 10%. The first write took 34 to 49 ms instead of 6 to 17. In the simulator, whose leader needs 0.13 ms for each
 message, the median write is within 10%, but 200 writes took 22% longer: the recall took 90 ms, and the renewals of all holders then arrive together every 250 ms. A longer and random wait would halve and spread those; it is not built.
+
+## An independent check
+
+A model that wrote none of this code read it, and ran the programs as separate processes on an overloaded machine.
+
+| find | fix |
+|---|---|
+| From reading: a holder that a new leader had left without a session accepted a delayed page of its first session, although it had acknowledged that page's recall. It answered from it for up to 0.9 s. | Only the reply to a request from after the last change of session changes it again. |
+| A creation that a reservation of all names blocked reported only that it had timed out. | The error of an aborted commit names the last refusal. |
+
+| experiment (measured) | result |
+|---|---|
+| 3 mounts on 5 peers, 320 s with 76 faults: paused and cut-off holders, paused, killed and terminated voters and leaders, restarts of all peers | 1,774 writes, 37,467 reads and 3,000 contested `O_EXCL` and `mkdir` names. No stale answer, second winner or lost write, and no failed read. |
+| An outage during a run with 4 open files; then a return of the index, or `SIGKILL` or `SIGTERM` and a new mount | Each queued file was committed. After the plain outage, another mount's `O_EXCL` of those names got `EEXIST`. |
+| Another client renames, removes and undeletes, or empties the directory of a run | One creator for each name, and `ENOTEMPTY` for `rmdir`. |
+| A removed grant and `snapshot restore`, with a running and with a paused holder; a deleted and recreated volume | The next call saw each. A revocation ended access within 1 s. |
+| `If-None-Match` and `If-Match` on two endpoints, the first also against a run | One winner each time. |
+| A rolling upgrade from 0.2.0 under mounts of both releases, `finalize`, `volume encrypt`, a forced recovery and `volume import` | No stale answer. A mount of 0.2.0 also shares the names of a run correctly. |
+| A mount whose seed is not a voter | A recall and its write took 40 to 70 ms. Cut off from all voters, it gets `EIO`. |
+
+**The 60 s after a crash during a run stay.** A dead reader delays a writer by only 1 s, because it has promised nothing to its programs. The owner of a run has: `open` has
+succeeded for names that the index does not know. The index cannot tell a crash from a pause, so any shorter timeout is the pause after which two hosts hold one lock file. Only a round trip
+before each `open` returns avoids both, and that is the cost that the run saves. Creations without `O_EXCL`, and other directories, were not blocked.
 
 ## `sync MOUNTPOINT` after an eviction: not fixed
 
