@@ -111,3 +111,6 @@ Measured once on saturated cores, 6 readers of 1.5 GiB at 10 times all got the r
 
 **The peer misses the target of 384 MiB.** Its resident memory was 1,076 MiB for one striped stream at 10 times, and 1,647 MiB among those 6 readers (measured). The tables above count only the read-ahead, and the rest are past blocks.
 Keeping those only for known readers or with several jobs would free them for a lone stream. It took the simulated p99 of `rereads` from 1.17 to 1.22 and its p90 from 1.065 to 1.085, and left the p99 of `lone-jobs` at 1.13. It was not kept.
+
+**A deep read-ahead from 3 holders.** On loopback the estimate of the link's holders can exceed 3 in a cluster of 3, and `cat` of an unstriped file then kept much of its second segment: 270 MB in one CI run, and up to 150 MiB in 90 measured runs.
+The window already has all the loads that 3 holders take, so a stream now reads deep only from more. In 60 runs the peak was 102 MiB. Larger clusters on loopback can still read deep without a gain.

@@ -195,7 +195,10 @@ impl Scheduler {
         let (window_count, seconds) =
             (self.budget.get_window_count(), self.get_stream_block_seconds());
         let load_count = self.count_load_blocks(self.chunk_size.block_count()).into();
+        // The window has loads for so few holders, however many the link is estimated to need.
+        let mut holders = self.sources.values().filter(|source| source.is_holder());
         block_count <= self.get_memory_count(stream)
+            && holders.nth(MIN_DEEP_HOLDERS as usize).is_some()
             && stream.is_consumer_faster(now, seconds, window_count.max(load_count))
     }
 

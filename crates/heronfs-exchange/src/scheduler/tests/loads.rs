@@ -143,3 +143,14 @@ fn times_of_a_profile_add_up_and_its_blocks_have_their_source() {
     assert!((seconds - it.seconds).abs() < 1e-9 && it.link_seconds > 0.9 * it.seconds, "{it:?}");
     assert_eq!((it.holder_block_count, it.reader_block_count, it.holder_count), (320, 0, 3));
 }
+
+#[test]
+fn stream_reads_deep_only_from_more_holders_than_its_window_keeps_busy() {
+    let can_read_deep = |holder_count| {
+        let mut scenario = Scenario::new(&vec![Behavior::Healthy; holder_count]);
+        scenario.run_steps(0);
+        let scheduler = &scenario.scheduler;
+        scheduler.can_read_deep(scenario.get_time(), &scheduler.streams[&scenario.stream_id])
+    };
+    assert_eq!([3, 4].map(can_read_deep), [false, true]);
+}
