@@ -42,6 +42,8 @@ The limit is now at least that of the placement itself.
 
 Part of the cost is a bound. The two rows at 10 times put 1.7 and 0.9 chains on each always-on peer on average, against 0.9 and 0.5 if spread over all peers. A chain runs at the rate of its busiest holder, and 4 segments give 2.5 without any sharing.
 
+On 4,000 peers, the first version took the ingest of 32 writers from 4.2 to **2.3** GiB/s stored. One file of 3.5 GB had a slowdown of 6.4, where the median had been 2.7: the slowest of a file's 14 chains sets its rate.
+
 With exactly 4 always-on peers and one of them at 5% of its link, `put-slow` took 19.9 times as long in two of three runs, which is that link's rate. The third took 2.4, and left 88% of its chunks with 3 always-on copies.
 That holder probably counted as silent; the run kept no log.
 
@@ -52,6 +54,7 @@ In virtual time, a segment without an always-on copy has two within 100 s on bus
 
 ## What is left
 
+- An exchange within the best tier counts against the bounds on further peers, although it costs the least availability. Exempting it may recover some of the rate; it was not measured.
 - A placement ranks a peer that has missed a probe last, whatever its tier, and the requirement follows that placement.
 - A swarm without always-on members needs holders outside the swarm, or a key that the writer can choose.
 - A pull prefers an idle downlink to a better tier, so the fill after a failure can take a worse one.
