@@ -55,13 +55,19 @@ The writer's confirmation already carries the digest, so only a chunk without on
 
 ## Results
 
-1,300 seeds of `--byzantine` have run on these limits, of the 3,000 that were the target (simulated). None lost a chunk, and one failed.
-The longest repair of a run took 7 to 22 s at the median of each batch, and at most 363 s.
+3,000 seeds of `--byzantine` have run on these limits (simulated). None lost a chunk, and two failed. They ran on several commits: 1,940 before the three fixes below,
+and about 340 after all of them. The longest repair of a run took at most 474 s.
 
-| seed | failure |
-|---|---|
-| `--byzantine`, 2927 | After the revocation, repair stalled at 2 copies in the final phase, a full cluster of 100 peers. Pulls failed for lack of space, and nobody evicted. The cause is not confirmed: a tiny peer below 90% claims chunks for which it has no room. |
-| `--packs`, 127, one of 120 seeds without a lying peer | A write was refused, because a fault had replaced one of its 3 copies before the commit. The chunks of a pending blob are never compared. |
+| seed | failure | fix |
+|---|---|---|
+| `--byzantine`, 2927 | In a full cluster of 100 peers, repair stalled at 2 copies, while pulls failed for lack of space. A small peer below 90% of its capacity claimed chunks that did not fit. That is the probable cause: the seed passes now, but with another trace. | Only a peer with space for a chunk claims one. |
+| `--byzantine`, 1414 | Firewalls had detached 3 of 5 peers. Afterwards the false dial results tied each of their votes, so they never returned, and a chunk stayed at one true copy. | Of one index peer and one storage peer, a detached peer asks only the first. A tie between two storage peers remains possible. |
+| `--packs`, 127, without a lying peer | A write was refused, because a fault had replaced one of its 3 copies before the commit. The index had no hashes with which the holder could compare it. | The writer appends the hashes early. That did not suffice, because the holder had a partial copy and could not evaluate the digest; the writer now repeats the question for that holder's chunks. |
+
+The holder could instead have deleted the copy on the writer's digest. Any user can send one, however, also for another's upload.
+
+The wait budget was tested on 14 real peers for 130 s after a restart, at the lowest priority beside busy loops, with 4 of them paused at any time. They made 478 surplus
+copies beside 18,000, dropped as many, and lost nothing (measured, one run). The accounting of pull groups was only read; no defect was found.
 
 No test fails without the pause after a dead flag: the simulated flag is clear for 2 s in every 16.
 
