@@ -130,19 +130,18 @@ def test_put_notices_a_change_that_keeps_the_timestamps(cluster, prefix, tmp_pat
             for offset in [0, file_bytes - 1]:
                 os.pwrite(file.fileno(), marker, offset)
 
-    def has_started_reading(process_id: int) -> bool:
+    def count_read_bytes(process_id: int) -> int:
         statistics = Path(f"/proc/{process_id}/io").read_text()
-        return int(re.search(r"rchar: (\d+)", statistics)[1]) > 1 << 20
+        return int(re.search(r"rchar: (\d+)", statistics)[1])
 
     try:
         path.touch()
-        with ExitStack() as processes:
-            # The paused peers stop the upload when its window is full.
-            with pause_processes(cluster.list_peer_process_ids()):
-                time.sleep(1.05 - time.time() % 1)
-                write_markers(b"1")
-                process = processes.enter_context(cluster.start("put", path, f"/data/{prefix}"))
-                wait_until(lambda: has_started_reading(process.pid), "put reads the first chunk")
+        time.sleep(1.05 - time.time() % 1)
+        write_markers(b"1")
+        with cluster.start("put", path, f"/data/{prefix}") as process:
+            wait_until(lambda: count_read_bytes(process.pid) > 1 << 20, "put reads a chunk")
+            with pause_processes([process.pid]):
+                assert count_read_bytes(process.pid) < file_bytes
                 write_markers(b"2")
             assert process.wait(TIMEOUT_S) == 1
     finally:
