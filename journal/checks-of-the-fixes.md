@@ -58,6 +58,8 @@ They came from reading the code and from scenarios.
 | 14 histories on 3 to 9 peers, with 131,127 operations and 402 faults; 4 included an upgrade from 9e1822f, a rollback and `finalize`. Data of 8004884 was opened too. | f13b74d8 | No violation. In one upgrade of 4 peers, 19 calls failed while a peer was wiped and restarted, which was not examined. |
 | `audit locks`, 20 minutes on 3 and on 9 peers | f13b74d8; 3245f47e | No violation. |
 | `concurrent_mounts.py 600` | 8f6e3ee8 | It passed, with 3,070 acknowledged appends. |
+| 10,000 differential sequences with directory leases | Seeds 0 to 1,199 and 2,000 to 6,649: a2381051, possibly with an uncommitted change of the read scheduler. Seeds 1,200 to 1,999 and 6,000 to 9,999: e3b6ad61 with the fixes of [the leases' check](directory-leases.md#an-independent-check) | One differed. In seed 6001, `flock` got the `ENOLCK` of an index that accepts no write for 5 s. It ran at idle priority under a load average of 190, and passed on both builds at normal priority. |
+| `concurrent_mounts.py 600`; `audit locks`, 10 minutes on 3 peers and 8 on 9 | The first of those builds | It passed, with 5,153 acknowledged appends; no violation. |
 | 97 rounds of forced recoveries on 5 to 12 peers | 4e69b98 to 0a11d4b | No violation. One more run lost a file after a recovery in a partition. That was [the documented loss](bugs/write-after-partition-reaches-old-leader.md) before the two sides meet. |
 | 20 of 100 peers off and back under writes to 30 volumes: at random, with 5 voters of a volume, with 7 of the root index, and in a power cut of the rest | f5989a7, 5d312fa1 | No file was lost. While they were off, 1 to 8 volumes refused writes; all accepted them within 11 s of their return. |
 
