@@ -105,7 +105,7 @@ A fixed factor of 16 would cost a whole read one more round of disk reads, about
 |---|---|
 | A holder receives into slabs of huge pages. Its pool of vectors was freed whenever no chunk was in progress. | Page faults of the six holders from 0.25 to 0.06, and their bulk workers from 5.9 to 5.4. An idle peer still has 3 MiB of anonymous memory. |
 | The spool's `pwrite` follows the reply. | The daemon's part of a `write` from 1.26 to 0.72. The caller's own 0.82 remain, of which 0.45 are the page cache. |
-| The windows follow a slow head. They grew by what the link sent in 0.5 s, and so stopped once a chunk took longer. | In a model with holders of 4 MiB/s and a link of 40, the window is 67 MiB instead of 22. |
+| The windows follow a slow head. They grew by what the link sent in 0.5 s, and so stopped once a chunk took longer. | In a model with holders of 4 MiB/s and a link of 40, the window is 67 MiB instead of 22. **Removed again:** a full link of the writer looks like a slow head, so a writer at 1 MiB/s queued 30 MiB instead of 12. No real run showed a gain, and only scaled-down holders are that slow. |
 
 An early reply from the mount's state machine would also have hidden the checksums and one copy. But every commit, checkpoint and truncation would then have to know of it, while a deferred write inside the spool keeps their order.
 

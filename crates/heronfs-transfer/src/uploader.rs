@@ -194,11 +194,7 @@ impl Uploader {
 impl UploaderState {
     fn resize_windows(&self) {
         let chain_count = self.monitor.lock().holder_loads.count_chains();
-        let mut link_meter = self.link_meter.lock();
-        if chain_count <= 1 {
-            link_meter.reset_chunk_time();
-        }
-        let (transmit_bytes, upload_bytes) = link_meter.compute_windows(chain_count);
+        let (transmit_bytes, upload_bytes) = self.link_meter.lock().compute_windows(chain_count);
         self.transmit_window.set_size(transmit_bytes);
         self.upload_window.set_size(upload_bytes);
     }
@@ -233,7 +229,7 @@ impl UploaderState {
             chain.head_rotation.enter_chain(BootTime::now(), chunk_index, may_change).await;
         outcome.queue_permit = None;
         let chain_bytes = chain.transmit_window.get_used_bytes();
-        let rate_sample = self.link_meter.lock().begin_sample(BootTime::now(), chain_bytes);
+        let rate_sample = self.link_meter.lock().begin_sample(BootTime::now());
         let (mut transmit_permits, mut head_guard) =
             (Some([chain_permit, link_permit]), Some(head_guard));
         let queued_bytes = self.transmit_window.get_used_bytes().max(share_bytes);

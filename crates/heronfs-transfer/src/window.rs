@@ -17,9 +17,6 @@ const CHAIN_WINDOW_BYTES: usize = 16 << 20;
 /// Both windows exceed their minimum by what the link sends in this time. While the link has room, a
 /// chunk takes less, so the windows and the rate grow in turn.
 const WINDOW_DURATION: Duration = Duration::from_millis(500);
-/// That time is at least this many times what a slow or shared head takes for a chunk.
-const CHUNK_TIME_FACTOR: f64 = 1.5;
-const CHUNK_TIME_WEIGHT: f64 = 1.0 / 8.0;
 /// A lower rate replaces a higher one of this age.
 const RATE_LIFETIME: Duration = Duration::from_secs(2);
 
@@ -98,9 +95,6 @@ pub(crate) struct LinkMeter {
     transmitted_bytes: u64,
     /// The highest recent rate in bytes per second, and the time of its sample.
     peak: Option<(f64, BootTime)>,
-    /// The moving average of a head's seconds for one chunk, and its minimum. A full link raises the
-    /// average, so only the minimum may enlarge the windows.
-    chunk_seconds: Option<(f64, f64)>,
 }
 
 /// The state of a [`LinkMeter`] at the start of a chunk.
@@ -108,18 +102,11 @@ pub(crate) struct LinkMeter {
 pub(crate) struct RateSample {
     pub start: BootTime,
     transmitted_bytes: u64,
-    /// The bytes on their way to the same head, with those of the chunk.
-    chain_bytes: usize,
 }
 
 impl LinkMeter {
-    pub(crate) fn begin_sample(&self, now: BootTime, chain_bytes: usize) -> RateSample {
-        RateSample { start: now, transmitted_bytes: self.transmitted_bytes, chain_bytes }
-    }
-
-    /// Forgets the speed of the heads, because the next parallel chains have others.
-    pub(crate) fn reset_chunk_time(&mut self) {
-        self.chunk_seconds = None;
+    pub(crate) fn begin_sample(&self, now: BootTime) -> RateSample {
+        RateSample { start: now, transmitted_bytes: self.transmitted_bytes }
     }
 
     /// Records that the chunk of `sample`, which has `length` bytes, has reached its first holder.
@@ -131,11 +118,6 @@ impl LinkMeter {
         if self.peak.is_none_or(|(peak, time)| rate >= peak || now - time >= RATE_LIFETIME) {
             self.peak = Some((rate, now));
         }
-        let share = f64::from(length) / sample.chain_bytes as f64;
-        let seconds = duration.as_secs_f64() * share.min(1.0);
-        let (mean, minimum) = self.chunk_seconds.unwrap_or((seconds, seconds));
-        let mean = mean + CHUNK_TIME_WEIGHT * (seconds - mean);
-        self.chunk_seconds = Some((mean, minimum.min(mean)));
     }
 
     /// Returns the bytes per second, once a chunk has been transmitted.
@@ -152,9 +134,7 @@ impl LinkMeter {
     /// Returns the sizes of the windows of untransmitted and of unstored chunks, for `chain_count`
     /// chains of large chunks.
     pub(crate) fn compute_windows(&self, chain_count: usize) -> (usize, usize) {
-        let chunk_seconds = self.chunk_seconds.map_or(0.0, |(_, minimum)| minimum);
-        let seconds = WINDOW_DURATION.as_secs_f64().max(CHUNK_TIME_FACTOR * chunk_seconds);
-        let link_bytes = self.get_rate().unwrap_or_default() * seconds;
+        let link_bytes = self.get_rate().unwrap_or_default() * WINDOW_DURATION.as_secs_f64();
         let added_bytes = (link_bytes as usize)
             .min(CHAIN_WINDOW_BYTES * chain_count.saturating_sub(1))
             .min(MAX_UPLOAD_WINDOW_BYTES - UPLOAD_WINDOW_BYTES);
@@ -186,8 +166,8 @@ mod tests {
     fn simulate_windows(link_mib_s: f64, holder_mib_s: f64) -> (usize, usize) {
         let (mut meter, mut now) = (LinkMeter::default(), BootTime::ZERO);
         for _ in 0..10 {
-            let chunk_count = meter.compute_windows(16).0 >> 22;
-            let sample = meter.begin_sample(now, chunk_count.div_ceil(16) << 22);
+            let (sample, chunk_count) =
+                (meter.begin_sample(now), meter.compute_windows(16).0 >> 22);
             let rate = link_mib_s.min(holder_mib_s * chunk_count.min(16) as f64);
             now += Duration::from_secs_f64(4.0 * chunk_count as f64 / rate);
             (0..chunk_count).for_each(|_| meter.end_sample(now, sample, 4 << 20));
@@ -198,10 +178,9 @@ mod tests {
 
     #[test]
     fn windows_follow_the_link_of_the_writer() {
-        assert_eq!(simulate_windows(1.0, 100.0), (30, 82));
-        assert_eq!(simulate_windows(24.0, 24.0), (30, 82));
+        assert_eq!(simulate_windows(1.0, 100.0), (12, 64));
+        assert_eq!(simulate_windows(24.0, 24.0), (24, 76));
         assert_eq!(simulate_windows(120.0, 12.0), (72, 124));
-        assert_eq!(simulate_windows(40.0, 4.0), (67, 119));
         assert_eq!(simulate_windows(3000.0, 120.0), (252, 304));
     }
 
