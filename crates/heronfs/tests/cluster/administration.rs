@@ -348,9 +348,12 @@ fn cached_check_asks_only_about_new_files_and_the_segments_of_forgotten_holders(
         fs::rename(peer.data_directory().join("chunks"), peer.data_directory().join("away"))
             .unwrap();
     }
+    let mut holder_ids = cache.list_holder_ids();
     assert!(forget_and_recheck(3));
     assert_eq!(list_unreadable_paths(), ["/data/new"]);
     assert!(!runtime.block_on(client.recheck_segments(&cache)).unwrap());
-    assert!(!forget_and_recheck(6));
+    // The last of the first holders is one of the 3 that are still cached.
+    cache.forget_holders(&holder_ids.pop_last().into_iter().collect());
+    assert!(!runtime.block_on(client.recheck_segments(&cache)).unwrap());
     assert_eq!(list_unreadable_paths(), ["/data/checked", "/data/new"]);
 }

@@ -181,6 +181,15 @@ fn log_that_is_deleted_under_every_running_voter_loses_no_write() {
 
 #[test]
 fn index_is_salvaged_after_every_voter_has_lost_its_log() {
+    check_salvage("corrupt-wal");
+}
+
+#[test]
+fn index_is_salvaged_with_a_log_that_is_put_back_under_its_own_name() {
+    check_salvage("wal");
+}
+
+fn check_salvage(restored_extension: &str) {
     let (cluster, all_peers) = (TestCluster::start(3), [0, 1, 2]);
     let salvage = |peer: usize| {
         let directory = cluster.peers()[peer].data_directory();
@@ -212,11 +221,10 @@ fn index_is_salvaged_after_every_voter_has_lost_its_log() {
     // The discarded files are unchanged, so one log that is found later restores every write.
     cluster.kill_peers(&all_peers);
     all_peers.into_iter().for_each(|peer| fs::remove_file(get_path(peer, "redb")).unwrap());
-    fs::rename(get_path(0, "moved"), get_path(0, "corrupt-wal")).unwrap();
-    fs::rename(get_path(1, "moved"), get_path(1, "wal")).unwrap();
+    fs::rename(get_path(0, "moved"), get_path(0, restored_extension)).unwrap();
     assert_eq!(
         all_peers.map(|peer| salvage(peer).expect_json()["is_complete"] == true),
-        [true, true, false]
+        [true, false, false]
     );
     cluster.restart_peers(&all_peers).unwrap();
     cluster.assert_content("/data/later", b"later");
