@@ -60,3 +60,58 @@ By the `read_profile` lines, a fetch spent 22% of its time receiving, 53% waitin
 3. **Unequal shares.** The readers' links were full, but a job with slow sources lost its share to the other three and never got it back. Files with one reader had a p90 of 1.85.
 
 The pilot had also shown that a reread could stall for 10 s behind its own cache. One machine had shown none of the first three.
+
+## The second run: 736a489d
+
+It adds [the tiers of an upload](upload-placement.md) in their first version, the advertised address of a cache, and [equal shares and sharing among fast readers](popular-files.md). One run cannot separate their gains.
+These VMs were slower: the hypervisor stole 16% of the readers' CPU time, against 5%. Plain TCP had 1.000, 1.045 at p90, and 1.20 on the worst VM.
+
+**The ingest was half as fast,** with a slowdown of 5.3 (2.0 to 16), because a writer now waits for a contended always-on holder. To save time, 32 more writers joined after 7 minutes, and the dataset was cut to 96 files (230 GiB).
+That makes the most popular file a little more popular. 3.7% of the chunks had under 4 always-on copies, and none had 0.
+
+**No read failed.** The first load had 300 jobs. The hosts then returned, and a second load had one job on each of the 75 hosts, with another shutdown of the same hosts. Afterwards every chunk had at least 3 live copies.
+
+| part of a read, over its limit | 300 jobs, 497 reads: half | 90% | 99% | the last | 75 lone jobs, 201 reads: half | 90% | 99% | the last |
+|---|---|---|---|---|---|---|---|---|
+| **The whole read** | 1.04 | 1.12 | **1.68** | 1.80 | 1.07 | 1.17 | **1.84** | 1.99 |
+| Through `cat`, first reads | 1.04 | 1.10 | 1.69 | 1.80 | 1.06 | 1.11 | 1.30 | 1.99 |
+| Through the mount, first reads | 1.05 | 1.25 | 1.56 | 1.68 | 1.11 | 1.23 | 1.90 | 1.90 |
+| First byte, in seconds | 0.45 | 1.2 | 1.8 | 2.3 | 0.48 | 1.1 | 1.5 | 1.8 |
+| Bytes 0% to 10% | 1.40 | 2.05 | 3.1 | 4.6 | 1.83 | 3.3 | 5.2 | 7.8 |
+| 10% to 50% | 1.08 | 1.33 | 1.74 | 2.1 | 1.05 | 1.23 | 1.66 | 1.9 |
+| 50% to 90% | 1.04 | 1.20 | 1.71 | 2.0 | 1.04 | 1.19 | 1.64 | 2.4 |
+| 90% to 100% | 0.55 | 0.91 | 1.12 | 1.3 | 0.45 | 0.84 | 1.54 | 3.2 |
+
+The first tenth also fills the read-ahead, and the last tenth drains it.
+
+| mean use during the shutdown, and in brackets the host-seconds above 90% | 300 jobs | 75 jobs |
+|---|---|---|
+| Readers receive | 95% (88%) | 93% (87%) |
+| Readers send | 57% (15%) | 32% (14%) |
+| Their disks read | 34% (10%) | 35% (10%) |
+| Their VMs compute; of that, stolen | 64% (1%); 16% | 56% (0%); 16% |
+| Remaining holders send | 12% (0%) | 19% (2%) |
+| Their disks read | 13% (1%) | 17% (2%) |
+| Their VMs compute | 51% (2%) | 54% (2%) |
+
+With 300 jobs, a fetch spent 27% of its time receiving and 66% behind its host's other jobs, so the link was in use for 93%. It waited 6.5% for its sources' uplinks, and under 0.5% for everything else.
+Other readers supplied 52% of the bytes, and 0.1% arrived twice. The 54 reads of the most popular file had a p50 of 1.04.
+
+**Why the last were last, with 300 jobs: mostly a slower machine.** Nine of the ten slowest reads ran on two VMs that lost over half of their CPU time. This is a correlation, and no experiment has confirmed it.
+
+| stolen from the reader's VM | `cat`: reads | p50 | slowest | mount: reads | p50 | slowest |
+|---|---|---|---|---|---|---|
+| Under 10% | 130 | 1.03 | 1.10 | 56 | 1.04 | 1.10 |
+| 10% to 20% | 120 | 1.04 | 1.11 | 70 | 1.05 | 1.53 |
+| 20% to 40% | 61 | 1.07 | 1.19 | 31 | 1.10 | 1.35 |
+| Over 40% | 19 | 1.14 | 1.80 | 10 | 1.28 | 1.68 |
+
+**With lone jobs it is not the machine.** The three slowest reads had under 10% stolen, and received at only 39% to 58% of their link. Two of them ran while their host's disk was 74% and 80% busy, and its uplink
+saturated for a third to a half of the time, both for other readers. The third had neither; its file had no other reader.
+
+## What stands in the way
+
+1. **A reader's CPU time.** The peer takes two thirds of one of these cores for 60 MB/s received and 35 MB/s sent, with the kernel's share of the emulated link. That is why a slow VM falls behind, and [why one stream stays under 2 GB/s](cpu-roofline.md).
+2. **Readers serve each other while the holders are over 80% idle.** That costs their uplinks, disks and CPU time, and probably the lone jobs' tail. Next: take from another reader only what the holders cannot supply.
+3. **Concurrent ingest.** A file's slowest chain sets its pace, and always-on holders are no longer exchanged freely.
+4. **Real rates.** Nothing here shows a read of 2 s, in which one timeout costs half of the time.
