@@ -55,6 +55,8 @@ def test_pages_that_are_loaded_again_during_a_write_have_its_bytes(tmp_path):
         os.fsync(writer)
         offsets = range(0, len(content), PAGE_BYTES)
         assert [send_bytes(reader, offset)[0] for offset in offsets] == [ord("a"), 0, 0]
+        # This recalls the directory's lease, which would confirm the version.
+        cluster.run("mkdir", "/data/directory")
         # The first write to a version of this age waits up to 1 s for the index.
         time.sleep(1.1)
         with pause_processes(cluster.list_peer_process_ids()):
