@@ -16,6 +16,10 @@ Most builds had 16 code generation units, to build faster. Each cell is the slow
 | | 3d33f762 | Fewer repeated blocks; no wait for a slow cache disk's first read | 1.35, 1.21, 1.54 | 2.52, 0.18, 1.31 |
 | | 3d33f762 | The same with seed 2 | 1.14, 1.14, 1.07 | 1.24, 0.19, 1.04 |
 | | 322f97ac | The same with seed 3. The vCPUs waited 603 s for their host. | 1.83, 2.20, 1.62 | 1.56, 0.36, 1.07 |
+| | f326501d | Encryption, 9 index peers, readers that share a file, equal shares; seed 1 | 1.06, 1.21, 1.10 | 1.09, 0.18, 1.09 |
+| | f326501d | The same with seed 3 | 1.39, 1.39, 1.48 | 1.31, 0.16, 1.06 |
+| | ecc78cba | Uploads keep their tiers, and later fixes; seed 1 | 1.08, 1.09, 1.17 | 1.23, 0.18, 1.11 |
+| | ecc78cba | The same with seed 3 | 1.05, 1.08, 1.06 | 1.35, 0.20, 1.04 |
 | `fast_jobs` | 2bc96fa3 | | 1.27, 3.07, 1.87 | 1.27, 2.73, 1.00 |
 | | a1c7ca42 | | 1.15, 1.08, 1.24 | 1.27, 0.73, 1.07 |
 | `disks` (p99) | c9e3beed | 713 MB/s, and 1.01 disk bytes for each byte | 1.14, 1.20, 1.14 | 1.08, 0.09, 1.12 |
@@ -23,7 +27,7 @@ Most builds had 16 code generation units, to build faster. Each cell is the slow
 | `disks_flash` | a1c7ca42 | | 1.04, 1.04, 1.04 | |
 
 Striping alone gains a reader nothing: the earlier scheduler's window and read-ahead limit it. Release 0.2.0 had 1.08 to 1.10 and 1.13 on `disks`, so the mount has regressed.
-With seed 1, the large outliers of the later weekend runs are nearly all of one file, which several hosts read. The guess is a host's cache on a slow disk as a source; it is not confirmed, and two fixes for it did not remove them.
+With seed 1, the large outliers of the later weekend runs are nearly all of one file, which several hosts read. The guess was a host's cache on a slow disk as a source. The main cause was [a segment with few holders](popular-files.md).
 
 **The preload.** A host with 200 Mbit/s needs 3 minutes to store 4 GiB, so these workloads raise the links during the preload. Peers can then overestimate their link's capacity.
 
