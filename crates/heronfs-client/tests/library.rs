@@ -408,6 +408,8 @@ async fn stream_of_a_removed_file_starts_only_within_its_lease_or_by_version() {
     for range in [0..7, 7..8] {
         assert_eq!(file.read_range(range).next().await.unwrap_err().kind(), ErrorKind::Stale);
     }
+    assert_eq!(pinned_file.read_at(0, 7).await.unwrap_err().kind(), ErrorKind::Stale);
+    assert_eq!(pinned_file.allow_retained_at_offsets().read_at(0, 7).await.unwrap(), "content");
     for mut stream in [early_stream, pinned_file.read_range(0..7)] {
         assert_eq!(stream.next().await.unwrap().unwrap(), "content");
     }

@@ -40,6 +40,8 @@ pub struct File {
     hold: Option<Arc<VersionHold>>,
     /// Whether streams may start while the version is only retained.
     reads_retained: bool,
+    /// Whether reads at an offset may too.
+    reads_retained_at_offsets: bool,
 }
 
 pub(super) struct PinnedVersion {
@@ -100,6 +102,7 @@ impl File {
             read_ahead: Arc::default(),
             hold: None,
             reads_retained: false,
+            reads_retained_at_offsets: false,
         }
     }
 
@@ -126,6 +129,11 @@ impl File {
     /// those of a file that was opened by its version.
     pub fn allow_retained(&self) -> Self {
         Self { reads_retained: true, ..self.clone() }
+    }
+
+    /// Like [`Self::allow_retained`], also for [`Self::read_at`] and [`Self::check_current`].
+    pub fn allow_retained_at_offsets(&self) -> Self {
+        Self { reads_retained_at_offsets: true, ..self.allow_retained() }
     }
 
     /// Returns the path at which the file was opened.
@@ -235,7 +243,9 @@ impl File {
     pub async fn check_current(&self) -> Result<()> {
         match self.version.get_status().await? {
             VersionStatus::Current => Ok(()),
-            VersionStatus::Retained if self.hold.is_some() => Ok(()),
+            VersionStatus::Retained if self.hold.is_some() || self.reads_retained_at_offsets => {
+                Ok(())
+            }
             _ => Err(self.version.describe_staleness()),
         }
     }
