@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use heronfs_proto::BlobId;
-use heronfs_proto::index::{IndexError, VersionId};
+use heronfs_proto::index::{IndexError, VersionId, WriteRestriction};
 use heronfs_proto::path::PathError;
 use heronfs_routing::RoutingError;
 
@@ -109,6 +109,40 @@ impl Error {
             Self::Denied(_) => ErrorKind::PermissionDenied,
             Self::InvalidArgument(_) => ErrorKind::InvalidArgument,
             Self::UnexpectedReply(_) | Self::Io { .. } => ErrorKind::Other,
+        }
+    }
+
+    /// Returns the error number of a file operation that fails with this error.
+    pub fn errno(&self) -> i32 {
+        use IndexError::*;
+        use PathError::*;
+        use std::io::ErrorKind::{QuotaExceeded, StorageFull};
+        match (self, self.kind()) {
+            (Self::Index(AlreadyExists(_)), _) => libc::EEXIST,
+            (Self::Index(NotADirectory(_)), _) => libc::ENOTDIR,
+            (Self::Index(IsADirectory(_)), _) => libc::EISDIR,
+            (Self::Index(IsASymlink(_)), _) => libc::ELOOP,
+            (Self::Index(NotEmpty(_)), _) => libc::ENOTEMPTY,
+            (Self::Index(VersionMismatch { .. } | NoSuchVersion { .. }), _) => libc::ESTALE,
+            (Self::Index(InvalidPath(NameTooLong(_) | PathTooLong(_) | PathTooDeep(_))), _) => {
+                libc::ENAMETOOLONG
+            }
+            (Self::Index(AccessDenied { restriction: Some(restriction), .. }), _) => {
+                match **restriction {
+                    WriteRestriction::Snapshot(_) => libc::EROFS,
+                    _ => libc::EPERM,
+                }
+            }
+            (Self::Io { cause, .. }, _) if matches!(cause.kind(), StorageFull | QuotaExceeded) => {
+                libc::ENOSPC
+            }
+            (_, ErrorKind::NotFound) => libc::ENOENT,
+            (_, ErrorKind::Stale) => libc::ESTALE,
+            (_, ErrorKind::PermissionDenied) => libc::EACCES,
+            (_, ErrorKind::NoSpace) => libc::ENOSPC,
+            (_, ErrorKind::QuotaExceeded) => libc::EDQUOT,
+            (_, ErrorKind::Conflict | ErrorKind::InvalidArgument) => libc::EINVAL,
+            (_, ErrorKind::Unavailable | ErrorKind::OutcomeUnknown | ErrorKind::Other) => libc::EIO,
         }
     }
 

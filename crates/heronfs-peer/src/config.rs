@@ -4,9 +4,6 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
-/// The longest [`PeerConfig::zone`], which is part of every ring message.
-pub const MAX_ZONE_BYTES: usize = 64;
-
 /// The settings of one peer process.
 #[derive(Clone, Debug)]
 pub struct PeerConfig {

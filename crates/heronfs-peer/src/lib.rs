@@ -11,8 +11,9 @@ mod peer_core;
 pub mod repair_rate;
 pub mod uptime;
 
-pub use config::{MAX_ZONE_BYTES, PeerConfig};
+pub use config::PeerConfig;
 pub use driver::{Enrollment, EnrollmentConfig, PeerError, enroll_machine, run, salvage_index};
+pub use heronfs_proto::ring::MAX_ZONE_BYTES;
 pub use peer_core::{
     CheckedCopies, CoreConfig, HostState, PeerCore, PeerFault, PeerInput, PeerOutput, RequestToken,
     StoredHistory,

@@ -10,6 +10,9 @@ use crate::{
     RingPositions,
 };
 
+/// The longest zone of a peer, which is part of every ring message.
+pub const MAX_ZONE_BYTES: usize = 64;
+
 /// What a peer process says about itself. Neighbors learn it only from that process.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerInfo {

@@ -2,32 +2,23 @@
 
 use std::fmt::Display;
 use std::net::SocketAddr;
-use std::path::Path;
 use std::sync::OnceLock;
 use std::time::{Duration, SystemTime};
 
 use futures::future::select_ok;
 use futures::{FutureExt, TryFutureExt};
-use heronfs_client::{Client, ClientConfig, DEFAULT_TIMEOUT, SeedResolver, Sharing};
+use heronfs_client::{Client, ClientConfig, Sharing};
+use heronfs_config::{GlobalArguments, Settings, create_seed_resolver};
 use heronfs_net::Credential;
 use heronfs_proto::index::Entry;
 use heronfs_proto::path::RemotePath;
 use serde::Serialize;
 
-use crate::configuration::{GlobalArguments, Settings};
-use crate::exit::UsageError;
 use crate::output::{Output, OutputError, describe_entry, print_message};
 use crate::units::HostPort;
 
-/// Operations get this share of `--timeout`, so that the process has exited when it has passed.
-const OPERATION_TIMEOUT_SHARE: f64 = 0.95;
 /// A mount or a gateway waits this long for the name server before it starts without seeds.
 const DAEMON_RESOLVE_TIMEOUT: Duration = Duration::from_secs(2);
-
-fn create_seed_resolver(seeds: &[HostPort]) -> anyhow::Result<SeedResolver> {
-    anyhow::ensure!(!seeds.is_empty(), UsageError::for_missing("--seed", "HERONFS_SEEDS"));
-    Ok(SeedResolver::new(seeds.iter().map(|HostPort(name)| name.clone())))
-}
 
 /// The common options, after the environment and the configuration file are applied.
 pub struct Context {
@@ -48,15 +39,9 @@ impl Context {
         })
     }
 
-    /// Returns the value of `--credential`.
-    pub fn get_credential_path(&self) -> Result<&Path, UsageError> {
-        let path = self.settings.credential.as_deref();
-        path.ok_or_else(|| UsageError::for_missing("--credential", "HERONFS_CREDENTIAL"))
-    }
-
     /// Reads the credential, and warns if it expires soon.
     pub fn load_credential(&self) -> anyhow::Result<Credential> {
-        let credential = Credential::load(self.get_credential_path()?)?;
+        let credential = Credential::load(self.settings.get_credential_path()?)?;
         if let Some(warning) = credential.get_expiry_warning(SystemTime::now()) {
             print_message(format_args!("warning: {warning}"));
         }
@@ -65,7 +50,7 @@ impl Context {
 
     /// Returns the value of `--timeout`.
     pub fn get_timeout(&self) -> Duration {
-        self.settings.timeout.map_or(DEFAULT_TIMEOUT, |timeout| timeout.0)
+        self.settings.get_timeout()
     }
 
     /// Returns the unresolved seeds.
@@ -87,7 +72,7 @@ impl Context {
         let config = ClientConfig {
             cache_size: Some(0),
             sharing: Sharing::Disabled,
-            ..self.build_client_config()
+            ..self.settings.build_client_config()
         };
         let client = Client::with_seed_resolver(&credential, config, resolver)?;
         client.expect_single_pass();
@@ -120,7 +105,7 @@ impl Context {
     ) -> anyhow::Result<Client> {
         let mut resolver = create_seed_resolver(seeds)?;
         resolver.resolve_names(self.get_timeout()).await?;
-        Ok(Client::with_seed_resolver(credential, self.build_client_config(), resolver)?)
+        Ok(Client::with_seed_resolver(credential, self.settings.build_client_config(), resolver)?)
     }
 
     /// Creates the client of a mount or a gateway, which starts also if no seed name resolves yet.
@@ -129,26 +114,10 @@ impl Context {
         if let Err(error) = resolver.resolve_names(DAEMON_RESOLVE_TIMEOUT).await {
             tracing::warn!(%error, "starting without a seed; the names are resolved again");
         }
-        let client = Client::with_seed_resolver(credential, self.build_client_config(), resolver)?;
+        let client =
+            Client::with_seed_resolver(credential, self.settings.build_client_config(), resolver)?;
         self.client.get_or_init(|| client.clone());
         Ok(client)
-    }
-
-    fn build_client_config(&self) -> ClientConfig {
-        let settings = &self.settings;
-        let is_sharing = settings.no_share != Some(true);
-        ClientConfig {
-            zone: settings.zone.clone().unwrap_or_default().0,
-            cache_directory: settings.cache_dir.clone(),
-            cache_size: settings.cache_size.map(|size| size.0),
-            sharing: if is_sharing {
-                Sharing::Enabled(settings.share_listen)
-            } else {
-                Sharing::Disabled
-            },
-            timeout: self.get_timeout().mul_f64(OPERATION_TIMEOUT_SHARE),
-            ..ClientConfig::new(Vec::new())
-        }
     }
 
     /// Opens standard output for many records.

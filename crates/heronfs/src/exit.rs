@@ -3,6 +3,7 @@
 use std::process;
 
 use clap::error::ErrorKind;
+pub use heronfs_config::UsageError;
 use heronfs_net::CredentialError;
 use heronfs_peer::PeerError;
 use heronfs_proto::path::RemotePath;
@@ -28,18 +29,6 @@ const DENIED_EXIT_CODE: i32 = 6;
 const CONFLICT_EXIT_CODE: i32 = 7;
 /// Shells report a process that a signal ended as this plus the signal's number.
 pub const SIGNAL_EXIT_CODE_BASE: i32 = 128;
-
-/// The arguments or the configuration are invalid.
-#[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct UsageError(pub String);
-
-impl UsageError {
-    /// Reports that `option` is set neither by argument, by `variable` nor in the file.
-    pub fn for_missing(option: &str, variable: &str) -> Self {
-        Self(format!("{option} is required; pass it, set {variable} or use a configuration file"))
-    }
-}
 
 /// A signal ended the command.
 #[derive(Debug, thiserror::Error)]

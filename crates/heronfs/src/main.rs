@@ -1,11 +1,9 @@
 //! The `heronfs` binary: argument parsing and output.
 
 mod commands;
-mod configuration;
 mod context;
 mod exit;
 mod history;
-mod logging;
 mod output;
 mod progress;
 mod remote_target;
@@ -13,17 +11,15 @@ mod signals;
 mod spill;
 mod standard_streams;
 mod systemd;
-mod toml_file;
 mod transfer;
 mod tree;
-mod units;
 
 use std::env;
 
 use clap::{Args, FromArgMatches, Parser, Subcommand};
+use heronfs_config::{GlobalArguments, LogFilter, toml_file, units};
 
 use crate::commands::Command;
-use crate::configuration::GlobalArguments;
 use crate::context::Context;
 
 /// A peer-to-peer file system for campus workstations.
@@ -55,7 +51,10 @@ fn main() {
         .map_or_else(CommandLine::try_parse, Ok)
         .unwrap_or_else(|error| exit::exit_with_usage_error(&error));
     let result = Context::load(global_arguments).and_then(|context| {
-        logging::install_logger(&context, command.is_daemon());
+        let default_filter = || command.is_daemon().then(LogFilter::for_daemon);
+        if let Some(filter) = context.settings.log.clone().or_else(default_filter) {
+            filter.install_logger(context.is_json);
+        }
         if let Some(directory) = &context.settings.cache_dir {
             spill::set_directory(directory.clone());
         }

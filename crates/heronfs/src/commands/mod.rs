@@ -48,7 +48,7 @@ mod volume_index;
 use std::{io, mem, thread};
 
 use clap::Subcommand;
-pub use peer::PeerSettings;
+use heronfs_config::PeerSettings;
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::context::Context;

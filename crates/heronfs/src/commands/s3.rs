@@ -101,7 +101,7 @@ fn read_key_variables(context: &Context) -> Result<KeyPair, UsageError> {
     Ok(KeyPair {
         access_key,
         secret_key: read_variable(SECRET_KEY_VARIABLE)?,
-        credential: context.get_credential_path()?.to_owned(),
+        credential: context.settings.get_credential_path()?.to_owned(),
     })
 }
 

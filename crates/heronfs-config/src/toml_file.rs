@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use toml::Spanned;
 use toml::de::{DeTable, DeValue};
 
-use crate::exit::UsageError;
+use crate::UsageError;
 
 /// Enough for an S3 key file with 20,000 keys.
 const MAX_TOML_FILE_BYTES: u64 = 4 << 20;

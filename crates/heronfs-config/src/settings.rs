@@ -3,18 +3,20 @@
 use std::env;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use clap::Args;
 use clap::builder::BoolishValueParser;
+use heronfs_client::{ClientConfig, DEFAULT_TIMEOUT, SeedResolver, Sharing};
 use serde::Deserialize;
 
-use crate::commands::PeerSettings;
-use crate::exit::UsageError;
-use crate::logging::LogFilter;
 use crate::toml_file::{load_toml_file, resolve_path};
 use crate::units::{HostPort, Size, TimeSpan, Zone};
+use crate::{LogFilter, PeerSettings, UsageError};
 
 const SYSTEM_CONFIGURATION_PATH: &str = "/etc/heronfs/config.toml";
+/// Operations get this share of `--timeout`, so that the process has exited when it has passed.
+const OPERATION_TIMEOUT_SHARE: f64 = 0.95;
 
 /// The options that every subcommand accepts.
 #[derive(Args)]
@@ -91,6 +93,44 @@ impl GlobalArguments {
             peer: file.peer,
         })
     }
+}
+
+impl Settings {
+    /// Returns the value of `--credential`.
+    pub fn get_credential_path(&self) -> Result<&Path, UsageError> {
+        let path = self.credential.as_deref();
+        path.ok_or_else(|| UsageError::for_missing("--credential", "HERONFS_CREDENTIAL"))
+    }
+
+    /// Returns the value of `--timeout`.
+    pub fn get_timeout(&self) -> Duration {
+        self.timeout.map_or(DEFAULT_TIMEOUT, |timeout| timeout.0)
+    }
+
+    /// Returns the settings of a client, without its seeds.
+    pub fn build_client_config(&self) -> ClientConfig {
+        let is_sharing = self.no_share != Some(true);
+        ClientConfig {
+            zone: self.zone.clone().unwrap_or_default().0,
+            cache_directory: self.cache_dir.clone(),
+            cache_size: self.cache_size.map(|size| size.0),
+            sharing: if is_sharing {
+                Sharing::Enabled(self.share_listen)
+            } else {
+                Sharing::Disabled
+            },
+            timeout: self.get_timeout().mul_f64(OPERATION_TIMEOUT_SHARE),
+            ..ClientConfig::new(Vec::new())
+        }
+    }
+}
+
+/// Returns a resolver for `seeds`, of which there must be at least one.
+pub fn create_seed_resolver(seeds: &[HostPort]) -> Result<SeedResolver, UsageError> {
+    if seeds.is_empty() {
+        return Err(UsageError::for_missing("--seed", "HERONFS_SEEDS"));
+    }
+    Ok(SeedResolver::new(seeds.iter().map(|HostPort(name)| name.clone())))
 }
 
 /// Accepts an empty item, which an empty variable or a trailing comma gives; it is dropped later.

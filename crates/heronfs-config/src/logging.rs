@@ -8,8 +8,6 @@ use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::layer::SubscriberExt;
 use tracing_subscriber::util::SubscriberInitExt;
 
-use crate::context::Context;
-
 /// `s3s` logs every refused request, a missing key included, as an error. `fuser` warns of every
 /// optional operation that the mount declines.
 const DAEMON_FILTER: &str = "info,s3s=off,fuser=error";
@@ -39,19 +37,21 @@ impl TryFrom<String> for LogFilter {
     }
 }
 
-/// Logs at the level of `--log`. Without it a daemon logs at `info`, and other commands log nothing
-/// and pay nothing for it.
-pub fn install_logger(context: &Context, is_daemon: bool) {
-    let default_filter = || is_daemon.then(|| DAEMON_FILTER.parse().expect("the filter is valid"));
-    let Some(LogFilter(targets)) = context.settings.log.clone().or_else(default_filter) else {
-        return;
-    };
-    let registry = tracing_subscriber::registry().with(targets);
-    // A full disk or a closed pipe under the log must not stop the daemon.
-    let layer = tracing_subscriber::fmt::layer().with_writer(io::stderr).log_internal_errors(false);
-    if context.is_json {
-        registry.with(layer.json()).init();
-    } else {
-        registry.with(layer.with_ansi(io::stderr().is_terminal())).init();
+impl LogFilter {
+    /// Returns the filter of a daemon without `--log`. Other commands then log nothing.
+    pub fn for_daemon() -> Self {
+        DAEMON_FILTER.parse().expect("the filter is valid")
+    }
+
+    /// Logs with this filter, unless the process already has a logger.
+    pub fn install_logger(self, is_json: bool) {
+        let registry = tracing_subscriber::registry().with(self.0);
+        // A full disk or a closed pipe under the log must not stop the daemon.
+        let layer =
+            tracing_subscriber::fmt::layer().with_writer(io::stderr).log_internal_errors(false);
+        let _ = match is_json {
+            true => registry.with(layer.json()).try_init(),
+            false => registry.with(layer.with_ansi(io::stderr().is_terminal())).try_init(),
+        };
     }
 }

@@ -5,8 +5,8 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use heronfs_peer::MAX_ZONE_BYTES;
 use heronfs_proto::ChunkSize;
+use heronfs_proto::ring::MAX_ZONE_BYTES;
 use serde::Deserialize;
 
 /// A TOML value that may be written without quotes if it has no unit.
