@@ -15,6 +15,7 @@ from audit.cluster import COMMAND_TIMEOUT_S, FIRST_GROUP_ID, Cluster, wait_until
 from audit.faults import cut_connections
 from audit.mount_jobs import JOB_NAMES, Job, rotate_directories
 from audit.queue_jobs import BATCH_JOB_NAMES, log_record, run_batch_job
+from audit.stuck_processes import describe_stuck_jobs
 from local_cluster import pause_processes
 
 MOUNT_GROUP_IDS = {"first-mount": FIRST_GROUP_ID - 1, "second-mount": FIRST_GROUP_ID - 2}
@@ -105,7 +106,11 @@ def run_processes(cluster: Cluster, processes: list[ForkProcess], stop: Event) -
     stop.set()
     for process in processes:
         process.join(COMMAND_TIMEOUT_S)
-        assert process.exitcode == 0, f"a job has the exit code {process.exitcode}"
+        running_ids = [it.pid for it in processes if it.pid and it.is_alive()]
+        assert process.exitcode == 0, (
+            f"a job has the exit code {process.exitcode}\n"
+            + describe_stuck_jobs(cluster, running_ids)
+        )
 
     def is_queue_empty() -> bool:
         return all(it["state"] != "queued" for it in cluster.query_records("recovery", "list"))
