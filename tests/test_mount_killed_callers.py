@@ -2,7 +2,8 @@
 
 import os
 import time
-from contextlib import ExitStack
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import pytest
@@ -108,3 +109,83 @@ def test_killed_change_of_a_directorys_mode_blocks_no_read_below_it(tmp_path):
             assert (parent / "file").stat().st_size == len(b"content")
             # The `chmod` continues until the client's timeout of 30 s.
             assert time.monotonic() - started_at < 20
+
+
+def start_blocked_call(caller: LockProcess, *call: object) -> None:
+    caller.start_call(*call)
+    wait_for_request(caller)
+    assert not caller.has_result(BLOCKED_DURATION_S)
+
+
+def kill_blocked_call(caller: LockProcess, *call: object) -> None:
+    start_blocked_call(caller, *call)
+    caller.kill()
+    wait_until(lambda: has_left_call(caller), "`EINTR`")
+
+
+def has_left_call(caller: LockProcess) -> bool:
+    """The exit of a killed process can block in the `close` of another descriptor."""
+    return caller.poll() is not None or not Path(f"/proc/{caller.pid}/cmdline").read_bytes()
+
+
+@pytest.fixture
+def killed_close(tmp_path):
+    """A volume, a process factory, and a context in which the `close` of a killed job runs."""
+    volume = tmp_path / "mount/data"
+    with ExitStack() as stack:
+        cluster = stack.enter_context(start_cluster(tmp_path / "cluster", 3))
+        # Only the end of the daemon releases a process from a deadlocked mount.
+        processes = stack.enter_context(ExitStack())
+        daemon = stack.enter_context(cluster.start_mount(tmp_path / "mount", "--timeout", 10))
+        stack.callback(daemon.kill)
+
+        def start_process() -> LockProcess:
+            return processes.enter_context(LockProcess())
+
+        @contextmanager
+        def block_killed_close() -> Iterator[None]:
+            job = start_process()
+            output = job.open_file(volume / "output", os.O_WRONLY | os.O_CREAT)
+            assert job.run_call("write", output, b"x") == 1
+            with pause_processes(cluster.list_peer_process_ids()[:1]):
+                kill_blocked_call(job, "close", output)
+                yield
+
+        yield volume, start_process, block_killed_close
+
+
+def test_killed_unlock_and_later_killed_change_do_not_wait_for_each_other(killed_close):
+    volume, start_process, block_killed_close = killed_close
+    holder, caller, next_holder = (start_process() for _ in range(3))
+    lock, next_lock = (it.open_file(volume / "lock") for it in (holder, next_holder))
+    assert holder.run_call("set_lock", lock, "flock", "EX") is None
+    with block_killed_close():
+        kill_blocked_call(holder, "set_lock", lock, "flock", "UN")
+        kill_blocked_call(caller, "mkdir", str(volume / "killed"))
+    assert next_holder.run_call("wait_for_lock", next_lock, "flock", "EX") is None
+    assert next_holder.run_call("mkdir", str(volume / "later")) is None
+
+
+def test_killed_removal_of_a_lock_file_does_not_wait_for_itself(killed_close):
+    volume, start_process, block_killed_close = killed_close
+    holder, remover = start_process(), start_process()
+    lock = holder.open_file(volume / "lock")
+    assert holder.run_call("set_lock", lock, "flock", "EX") is None
+    with block_killed_close():
+        kill_blocked_call(remover, "unlink", str(volume / "lock"))
+    assert holder.run_call("set_lock", lock, "flock", "UN") is None
+
+
+def test_truncation_does_not_block_the_writeback_of_a_killed_unlock(killed_close):
+    volume, start_process, block_killed_close = killed_close
+    holder, mapper, caller = (start_process() for _ in range(3))
+    path = volume / "file"
+    path.write_bytes(b"old")
+    lock, mapped = holder.open_file(path, os.O_RDONLY), mapper.open_file(path)
+    assert holder.run_call("set_lock", lock, "flock", "EX") is None
+    assert mapper.run_call("store_mapped_byte", mapped, b"n") is None
+    with block_killed_close():
+        kill_blocked_call(holder, "set_lock", lock, "flock", "UN")
+        start_blocked_call(caller, "truncate", str(path), 2)
+    assert caller.receive_result() is None
+    assert path.read_bytes() == b"nl"

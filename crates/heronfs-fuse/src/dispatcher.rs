@@ -11,11 +11,11 @@ use parking_lot::Mutex;
 use rustix::process::Signal;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
-use tokio_util::sync::DropGuard;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::busy_poll::BusyPoller;
 use crate::errno::Result;
-use crate::interruption::{ChangeTarget, Interruption};
+use crate::interruption::{CALLER_KILLED, ChangeTarget, Interruption};
 use crate::operations::FileSystem;
 use crate::processes::ProcessTable;
 use crate::replies::Reply;
@@ -40,8 +40,8 @@ struct InterruptPolicy {
     signals: Option<&'static [Signal]>,
     /// Present if the operation must have no effect after `EINTR`.
     interruption: Option<Interruption>,
-    /// After `EINTR`, the operation must still end before its caller's locks pass to another holder.
-    precedes_releases: bool,
+    /// Present if the operation must still end after `EINTR`, before its caller's locks pass to another holder.
+    caller_killed: Option<CancellationToken>,
     /// After `EINTR`, the operation must still end before the mount's later changes.
     precedes_changes: bool,
     targets: Vec<ChangeTarget>,
@@ -54,7 +54,7 @@ impl From<&'static [Signal]> for InterruptPolicy {
         Self {
             signals: Some(signals),
             interruption: None,
-            precedes_releases: false,
+            caller_killed: None,
             precedes_changes: false,
             targets: Vec::new(),
             registration: None,
@@ -114,9 +114,10 @@ impl Dispatcher {
         targets: impl IntoIterator<Item = ChangeTarget>,
         operation: impl FnOnce(Arc<FileSystem>) -> F,
     ) {
-        let targets = Vec::from_iter(targets);
-        let policy = InterruptPolicy { precedes_releases: true, targets, ..CHANGE_SIGNALS.into() };
-        self.dispatch(request, reply, policy, operation);
+        let (targets, token) = (Vec::from_iter(targets), CancellationToken::new());
+        let caller_killed = Some(token.clone());
+        let policy = InterruptPolicy { caller_killed, targets, ..CHANGE_SIGNALS.into() };
+        self.dispatch(request, reply, policy, |it| CALLER_KILLED.scope(token, operation(it)));
     }
 
     /// Like [`Self::dispatch_change`], but no release of a lock waits for `operation`, because that
@@ -165,7 +166,7 @@ impl Dispatcher {
     /// Runs `operation` on this thread until it first waits, and from then on as a task. A request
     /// that needs no network call is so answered without a thread switch.
     ///
-    /// A signal of `policy` releases the caller with `EINTR`. The operation always runs to its end.
+    /// A signal of `policy` releases the caller with `EINTR`. The operation is never dropped.
     fn dispatch<T: Send + 'static, R: Reply<T>, F: Operation<T>>(
         &self,
         request: &Request,
@@ -189,16 +190,18 @@ impl Dispatcher {
         let (request_id, thread_id) = (request.request_id().0, request.pid());
         let (interrupts, file_system) = (self.interrupts.clone(), self.file_system.clone());
         let interrupt = interrupts.lock().entry(request_id).or_default().clone();
-        let (precedes_releases, precedes_changes, registration) =
-            (policy.precedes_releases, policy.precedes_changes, policy.registration.take());
+        let (caller_killed, precedes_changes, registration) =
+            (policy.caller_killed.take(), policy.precedes_changes, policy.registration.take());
         let targets = std::mem::take(&mut policy.targets);
         self.runtime.spawn(async move {
             tokio::select! {
                 biased;
                 result = &mut operation => reply.send_result(result),
                 () = policy.wait_for_signal(file_system.processes, thread_id, &interrupt) => {
-                    let _change_guard = precedes_releases
-                        .then(|| file_system.interrupted_changes.register_operation(BootTime::now()));
+                    let _change_guard = caller_killed.map(|token| {
+                        token.cancel();
+                        file_system.interrupted_changes.register_operation(BootTime::now())
+                    });
                     let _close_guard = precedes_changes.then(|| file_system.register_interrupted_close());
                     let register = |it| file_system.interrupted_targets.register_operation(it);
                     let _target_guards = Vec::from_iter(targets.into_iter().map(register));

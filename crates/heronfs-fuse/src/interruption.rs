@@ -4,6 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use fuser::Errno;
 use tokio::sync::Notify;
+use tokio_util::sync::CancellationToken;
 
 use crate::errno::Result;
 use crate::inode_table::Location;
@@ -13,6 +14,22 @@ use crate::inode_table::Location;
 pub(crate) enum ChangeTarget {
     Name(Location),
     Inode(u64),
+}
+
+tokio::task_local! {
+    /// Cancelled once the killed caller of the present change has received `EINTR`.
+    pub(crate) static CALLER_KILLED: CancellationToken;
+}
+
+/// Runs `wait`, which precedes every effect of its request. A change whose caller is killed before the
+/// end of `wait` fails instead: the release of a lock then waits for it, and `wait` can include that release.
+pub(crate) async fn wait_unless_killed<T>(wait: impl Future<Output = T>) -> Result<T> {
+    let Ok(caller_killed) = CALLER_KILLED.try_get() else { return Ok(wait.await) };
+    tokio::select! {
+        biased;
+        () = caller_killed.cancelled() => Err(Errno::EINTR),
+        output = wait => Ok(output),
+    }
 }
 
 #[derive(Clone, Default)]

@@ -153,7 +153,7 @@ impl FileSystem {
         if let Some(length) = changes.size {
             if handle_id.is_none() {
                 self.require_write_access(&inode).await?;
-                self.wait_for_exited_processes_in_write(&inode).await;
+                Box::pin(self.wait_for_exited_processes_in_truncation(&inode)).await?;
                 self.report_earlier_failure(inode_number, thread_id, BootTime::now())?;
             }
             self.record_write_under_locks(&inode, thread_id);

@@ -77,7 +77,7 @@ impl FileSystem {
     /// Serves `fsync`, which commits the writes through every descriptor of the file.
     pub(crate) async fn sync_file(&self, descriptor: Descriptor) -> Result<()> {
         let inode = self.get_inode(descriptor.inode_number)?;
-        self.wait_for_exited_processes(Some(&inode)).await;
+        self.wait_for_exited_processes(Some(&inode)).await?;
         let get_handle_error = || inode.lock_state().check_handle(descriptor.handle_id);
         let mut result = get_handle_error();
         let has_own_writes = inode.lock_state().has_writes_through(descriptor.handle_id);

@@ -4,15 +4,19 @@
 //! its descriptor, nor for the `close` of one that was killed in it.
 
 use std::collections::HashMap;
+use std::pin::pin;
 use std::sync::Arc;
 
+use fuser::Errno;
 use heronfs_proto::BootTime;
 use parking_lot::Mutex;
 use tokio_util::sync::DropGuard;
 
 use super::FileSystem;
+use crate::errno::Result;
 use crate::inode::Inode;
 use crate::inode_state::Handle;
+use crate::interruption::wait_unless_killed;
 use crate::running_operations::RunningOperations;
 
 #[derive(Default)]
@@ -76,17 +80,39 @@ impl FileSystem {
 
     /// Waits until the data of each process that has exited is committed, queued or refused. It must be
     /// the first wait of its request. `own_inode` is the file that the request commits itself.
-    pub(super) async fn wait_for_exited_processes(&self, own_inode: Option<&Inode>) {
-        self.wait_for_unawaited_commits(own_inode, true).await;
+    ///
+    /// Only a change fails, if its caller is killed. A flush or an unlock always continues.
+    pub(super) async fn wait_for_exited_processes(&self, own_inode: Option<&Inode>) -> Result<()> {
+        self.wait_for_unawaited_commits(own_inode, true).await
     }
 
-    /// Like [`Self::wait_for_exited_processes`], for a request that keeps a page locked or suspends
-    /// writeback, and so must wait for none.
-    pub(super) async fn wait_for_exited_processes_in_write(&self, own_inode: &Inode) {
-        self.wait_for_unawaited_commits(Some(own_inode), false).await;
+    /// Like [`Self::wait_for_exited_processes`], for a request that can suspend writeback, and so must
+    /// wait for none.
+    pub(super) async fn wait_for_exited_processes_in_write(&self, own_inode: &Inode) -> Result<()> {
+        self.wait_for_unawaited_commits(Some(own_inode), false).await
     }
 
-    async fn wait_for_unawaited_commits(&self, own_inode: Option<&Inode>, can_write_back: bool) {
+    /// Precedes the truncation of `inode` by path. That suspends the writeback for which the unlock of a
+    /// killed process can be waiting. After `ESTALE` the kernel resumes it, and repeats the call.
+    pub(super) async fn wait_for_exited_processes_in_truncation(
+        &self,
+        inode: &Inode,
+    ) -> Result<()> {
+        let mut wait = pin!(self.wait_for_exited_processes_in_write(inode));
+        loop {
+            match tokio::time::timeout(self.client.timeout(), &mut wait).await {
+                Ok(result) => return result,
+                Err(_) if inode.lock_state().may_have_dirty_pages() => return Err(Errno::ESTALE),
+                Err(_) => {}
+            }
+        }
+    }
+
+    async fn wait_for_unawaited_commits(
+        &self,
+        own_inode: Option<&Inode>,
+        can_write_back: bool,
+    ) -> Result<()> {
         let UnawaitedCommits { flushed_handles, releases, interrupted_closes, .. } =
             &self.unawaited_commits;
         let (started_at, mut handles) = (BootTime::now(), Vec::new());
@@ -103,7 +129,8 @@ impl FileSystem {
             }
         }
         releases.wait_for_operations(&()).await;
-        interrupted_closes.wait_for_matching_operations(|&time| time < started_at).await;
+        let closes = interrupted_closes.wait_for_matching_operations(|&time| time < started_at);
+        wait_unless_killed(closes).await.map(drop)
     }
 
     /// Returns once the kernel has sent those releases of `handles` that only awaited writebacks.

@@ -19,6 +19,7 @@ use crate::draft_content::{DraftContent, SharedLayout};
 use crate::errno::{Result, is_out_of_space, translate_error, translate_node_error};
 use crate::inode::Inode;
 use crate::inode_state::Draft;
+use crate::interruption::wait_unless_killed;
 use crate::queue::description::{ContentLayout, DraftDescription, Expectation};
 use crate::queue::{CommitGuards, QueuedCommit};
 
@@ -172,7 +173,7 @@ impl FileSystem {
     /// Serves `syncfs`, and an `fsync` of the root: closed files are committed, and open ones outlast a power cut.
     /// It commits those only on a full disk, because any program on the host would so publish partial files.
     pub(crate) async fn sync_file_system(self: &Arc<Self>) -> Result<()> {
-        self.wait_for_exited_processes(None).await;
+        self.wait_for_exited_processes(None).await?;
         let result = self.write_checkpoints(Duration::ZERO).await;
         let commits = self.queue.list_all_commits();
         let waits = commits.iter().map(|it| self.queue.wait_for_commit(&self.client, it));
@@ -255,8 +256,9 @@ impl FileSystem {
         // The root has no inode, and refuses every change.
         let Ok(inode) = self.get_inode(inode_number) else { return Ok(()) };
         let started_at = BootTime::now();
-        self.wait_for_exited_processes(None).await;
-        self.queue.wait_for_volume(&inode.volume).await.map_err(translate_error)?;
+        self.wait_for_exited_processes(None).await?;
+        let queued_commits = self.queue.wait_for_volume(&inode.volume);
+        wait_unless_killed(queued_commits).await?.map_err(translate_error)?;
         self.report_earlier_failure(inode_number, thread_id, started_at)
     }
 

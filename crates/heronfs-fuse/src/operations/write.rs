@@ -95,7 +95,7 @@ impl FileSystem {
             self.refresh_base(inode, write.range.end).await;
         }
         if write.must_commit() {
-            Box::pin(self.wait_for_exited_processes_in_write(inode)).await;
+            Box::pin(self.wait_for_exited_processes_in_write(inode)).await?;
         }
         let select_bytes = |range: &Range<u64>| match write.is_append() {
             true => data.clone(),
@@ -278,7 +278,7 @@ impl FileSystem {
         let is_synchronous =
             inode.lock_state().find_handle(handle_id).is_some_and(|it| it.is_synchronous());
         if is_synchronous {
-            Box::pin(self.wait_for_exited_processes_in_write(&inode)).await;
+            Box::pin(self.wait_for_exited_processes_in_write(&inode)).await?;
         }
         let mut locked = self.lock_content_for_commit(&inode).await;
         locked.lock_state().check_edit(handle_id)?;

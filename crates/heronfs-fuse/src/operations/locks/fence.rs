@@ -208,7 +208,7 @@ impl FileSystem {
     /// Precedes the removal or the rename of the entry at `location`. That passes the exclusive locks at
     /// or below it on, because the next holder locks another file of that path.
     ///
-    /// `started_at` is the start of the request. If its caller is killed later, the request so waits
+    /// `started_at` is a time at which the caller was alive. If that is killed later, the request so waits
     /// neither for itself nor for one that waits for it.
     pub(in crate::operations) async fn commit_holders_files(
         &self,

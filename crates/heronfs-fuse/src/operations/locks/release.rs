@@ -38,7 +38,7 @@ impl FileSystem {
         }
         match self.remove_locks(&inode, range, is_selected) {
             Some(reference) => {
-                self.wait_for_exited_processes(Some(&inode)).await;
+                let _ = self.wait_for_exited_processes(Some(&inode)).await;
                 Box::pin(self.finish_release(&reference)).await
             }
             None => Ok(()),
@@ -56,7 +56,7 @@ impl FileSystem {
         let reference =
             self.remove_locks(inode, WHOLE_FILE, |lock| lock.get_key() == (holder, inode.number));
         if reference.is_some() || inode.lock_state().draft().is_some() {
-            self.wait_for_exited_processes(Some(inode)).await;
+            let _ = self.wait_for_exited_processes(Some(inode)).await;
         }
         let Some(reference) = reference else { return commit.await };
         let index_lock = reference.file.index_lock.lock().await;
