@@ -1,0 +1,40 @@
+"""`fsck` succeeds only if it has checked the files that were in its tree throughout."""
+
+import json
+
+import pytest
+
+from local_cluster import TIMEOUT_S
+
+DIRECTORY_COUNT = 24
+FILES_PER_DIRECTORY = 1000
+
+
+@pytest.fixture(scope="module")
+def tree(cluster, tmp_path_factory):
+    """It has more files than `fsck` lists ahead of its output."""
+    source = tmp_path_factory.mktemp("source")
+    for directory in (source / f"{index:02}" for index in range(DIRECTORY_COUNT)):
+        directory.mkdir()
+        for index in range(FILES_PER_DIRECTORY):
+            (directory / str(index)).touch()
+    cluster.run("put", "-r", source, "/data/fsck-renames")
+    return "/data/fsck-renames"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="subdirectories are listed by path"
+)
+@pytest.mark.parametrize("suffix", ["", "/22"], ids=["root", "subdirectory"])
+def test_rename_during_fsck_hides_no_file(cluster, tree, suffix):
+    path = tree + suffix
+    with cluster.start("fsck", tree, "--all", "--json") as process:
+        # The command blocks on its full pipe until the rename is acknowledged.
+        lines = [process.stdout.readline()]
+        cluster.run("mv", path, f"{path}-renamed")
+        lines += process.stdout.readlines()
+        exit_code = process.wait(TIMEOUT_S)
+    cluster.run("mv", f"{path}-renamed", path)
+    totals = json.loads(lines[-1])
+    if exit_code == 0 and totals["file_count"] != DIRECTORY_COUNT * FILES_PER_DIRECTORY:
+        pytest.fail(f"fsck exited with 0 and reported {totals}")
