@@ -122,6 +122,7 @@ fn build_seeds() -> Vec<Vec<u8>> {
         digest: ChunkDigest { length: 1, block_hashes: vec![hash_block(0, b"a")] },
         capability: capability(),
         downstream: cluster.peers[1..].to_vec(),
+        bundle: None,
     };
     let upload = vec![
         build_frame(UploadFrame::Begin(StreamId(1), header)),

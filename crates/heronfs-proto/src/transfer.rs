@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Capability, ChunkId, Contact, Hash, PeerId};
+use crate::{BLOCK_BYTES, Capability, ChunkBitmap, ChunkId, Contact, Hash, PeerId};
 
 /// The largest number of holders in [`ChunkHeader::downstream`].
 pub const MAX_CHAIN_LENGTH: usize = 8;
@@ -39,6 +39,49 @@ pub struct ChunkHeader {
     pub capability: Capability,
     /// The rest of the chain: the receiver forwards the chunk to the first that responds.
     pub downstream: Vec<Contact>,
+    /// If present, the upload is the concatenation of these chunks, which `digest` describes as if it
+    /// were the first of them, `chunk_id`. A holder's state refers to all of them. Only packed blobs
+    /// are bundled, so no peer below feature level 3 receives one.
+    #[serde(default)]
+    pub bundle: Option<Bundle>,
+}
+
+/// Chunks of one pack that are uploaded together, and stored separately.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bundle {
+    /// The chunks.
+    pub chunks: ChunkBitmap,
+    /// The length of each, in increasing order of their bits.
+    pub lengths: Vec<u32>,
+}
+
+impl Bundle {
+    /// Returns whether a chunk of `length` bytes may be in a bundle: the only block of a packed blob.
+    pub fn can_include(chunk_id: ChunkId, length: usize) -> bool {
+        chunk_id.blob_id.is_packed() && chunk_id.index == 0 && (1..=BLOCK_BYTES).contains(&length)
+    }
+}
+
+impl ChunkHeader {
+    /// Returns each chunk of the upload with its length.
+    pub fn list_chunks(&self) -> Vec<(ChunkId, u32)> {
+        let Some(Bundle { chunks, lengths }) = &self.bundle else {
+            return vec![(self.chunk_id, self.digest.length)];
+        };
+        self.chunk_id.segment_id().list_chunks(*chunks).zip(lengths.iter().copied()).collect()
+    }
+
+    /// Returns whether `bundle` is absent, or divides the upload into chunks that it may include.
+    pub fn has_valid_bundle(&self) -> bool {
+        let Some(bundle) = &self.bundle else { return true };
+        let chunks = self.list_chunks();
+        bundle.lengths.len() == bundle.chunks.count_ones() as usize
+            && chunks.first().is_some_and(|(chunk_id, _)| *chunk_id == self.chunk_id)
+            && chunks
+                .iter()
+                .all(|&(chunk_id, length)| Bundle::can_include(chunk_id, length as usize))
+            && bundle.lengths.iter().sum::<u32>() == self.digest.length
+    }
 }
 
 /// A frame from a writer or a forwarding holder.
@@ -150,4 +193,36 @@ pub enum TrafficClass {
     Repair,
     /// The chunk is below its target, or is being moved.
     Background,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{BlobId, VolumeId};
+
+    #[test]
+    fn bundle_is_valid_only_if_it_divides_the_upload_into_blocks_of_one_pack() {
+        let is_valid = |sequence, index, chunks, lengths: &[u32], length| {
+            let blob_id = BlobId { volume_id: VolumeId(1), epoch: 0, sequence };
+            let header = ChunkHeader {
+                chunk_id: ChunkId { blob_id, index },
+                writer_id: WriterId::default(),
+                digest: ChunkDigest { length, block_hashes: Vec::new() },
+                capability: Capability::default(),
+                downstream: Vec::new(),
+                bundle: Some(Bundle { chunks, lengths: lengths.to_vec() }),
+            };
+            header.has_valid_bundle()
+        };
+        let packed = BlobId::PACK_MARK | 65;
+        assert!(is_valid(packed, 0, 0b1010, &[3, 4], 7));
+        assert!(!is_valid(65, 0, 0b1001, &[3, 4], 7));
+        assert!(!is_valid(packed, 1, 0b1010, &[3, 4], 7));
+        for chunks in [0, 0b10, 0b1110, 0b1100, 0b11] {
+            assert!(!is_valid(packed, 0, chunks, &[3, 4], 7), "{chunks:b}");
+        }
+        for lengths in [[3, 3], [3, 5], [7, 0], [u32::MAX, 8]] {
+            assert!(!is_valid(packed, 0, 0b1010, &lengths, 7), "{lengths:?}");
+        }
+    }
 }

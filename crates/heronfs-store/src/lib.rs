@@ -29,3 +29,4 @@ pub use files::{create_private_directory, write_file_atomically};
 pub use inspect::{StoredChunk, inspect};
 pub use reader::BlockRead;
 pub use store::{Store, StoreOptions, Usage};
+pub use writer::VerifiedChunk;

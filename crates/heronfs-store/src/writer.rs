@@ -1,13 +1,14 @@
-//! Writing one chunk durably.
+//! Writing chunks durably.
 
 use std::fs::{self, File};
 use std::io::{self, IoSlice, Write};
 use std::path::PathBuf;
 
+use bytes::Bytes;
 use heronfs_proto::codec::encode_record;
 use heronfs_proto::hash_tree::{hash_blocks, merge_hashes};
 use heronfs_proto::{BLOCK_BYTES, ChunkId, Hash};
-use rustix::fs::{FallocateFlags, fallocate};
+use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 
 use crate::chunk_file::Trailer;
 use crate::error::IoContext;
@@ -18,11 +19,31 @@ use crate::{Store, StoreError};
 /// A chunk of at least this length is allocated first, which saves one of 5 write requests on ext4.
 const MIN_PREALLOCATED_BYTES: usize = 1 << 20;
 
+/// A chunk to write.
+#[derive(Debug)]
+pub struct VerifiedChunk<Piece = Bytes> {
+    /// The chunk.
+    pub chunk_id: ChunkId,
+    /// Their concatenation is its content.
+    pub pieces: Vec<Piece>,
+    /// The caller has verified the content against them.
+    pub block_hashes: Vec<Hash>,
+}
+
+impl<Piece: AsRef<[u8]>> VerifiedChunk<Piece> {
+    /// Returns the length of the content.
+    pub fn count_bytes(&self) -> usize {
+        self.pieces.iter().map(|piece| piece.as_ref().len()).sum()
+    }
+}
+
 /// The file and the reserved space of a chunk that is not committed. Dropping it frees both.
 struct PartialChunk<'a> {
     store: &'a Store,
+    chunk_id: ChunkId,
+    length: u32,
+    chunk_hash: Hash,
     path: PathBuf,
-    reserved_bytes: u64,
     is_renamed: bool,
 }
 
@@ -53,18 +74,62 @@ impl Store {
         pieces: &[impl AsRef<[u8]>],
         block_hashes: Vec<Hash>,
     ) -> Result<(), StoreError> {
-        let mut slices = Vec::from_iter(pieces.iter().map(|piece| IoSlice::new(piece.as_ref())));
-        let byte_count = slices.iter().map(|slice| slice.len()).sum();
+        let pieces = Vec::from_iter(pieces.iter().map(AsRef::as_ref));
+        let chunk = VerifiedChunk { chunk_id, pieces, block_hashes };
+        self.write_verified_chunks(vec![chunk], &mut Vec::new())
+    }
+
+    /// Like [`Self::write_verified_chunk`] for each of `chunks`, with one fsync of the directory. It adds
+    /// the ID of each chunk that enters the inventory to `stored_ids`, even if it fails for another.
+    pub fn write_verified_chunks(
+        &self,
+        chunks: Vec<VerifiedChunk<impl AsRef<[u8]>>>,
+        stored_ids: &mut Vec<ChunkId>,
+    ) -> Result<(), StoreError> {
+        let files = chunks.into_iter().map(|chunk| self.write_partial_chunk(chunk));
+        let mut files = files.collect::<Result<Vec<_>, _>>()?;
+        for (_, file) in files.iter().skip(1) {
+            // This starts the writeback, so the journal commit of the first fsync covers all files.
+            let _ = fadvise(file, 0, None, Advice::DontNeed);
+        }
+        for (partial, file) in &files {
+            file.sync_data().with_context("fsync", &partial.path)?;
+        }
+        for (partial, file) in &mut files {
+            fs::rename(&partial.path, self.get_chunk_path(partial.chunk_id, partial.length))
+                .with_context("rename", &partial.path)?;
+            partial.is_renamed = true;
+            if let Ok(metadata) = file.metadata() {
+                let mut hashes = self.lock_recent_hashes();
+                hashes.insert_hash(partial.chunk_id, partial.chunk_hash, &metadata);
+            }
+        }
+        sync_directory(self.chunk_directory())?;
+        for (partial, _) in files {
+            self.publish_chunk(partial.chunk_id, partial.length)?;
+            stored_ids.push(partial.chunk_id);
+        }
+        Ok(())
+    }
+
+    /// Writes `chunk` and its trailer to a new file, without an fsync.
+    fn write_partial_chunk(
+        &self,
+        chunk: VerifiedChunk<impl AsRef<[u8]>>,
+    ) -> Result<(PartialChunk<'_>, File), StoreError> {
+        let byte_count = chunk.count_bytes();
+        let VerifiedChunk { chunk_id, pieces, block_hashes } = chunk;
         let length = self.validate_length(chunk_id, byte_count, &block_hashes)?;
         let (chunk_size, chunk_hash) = (self.chunk_size(), merge_hashes(&block_hashes));
         let trailer =
             encode_record(&Trailer { chunk_id, chunk_size, length, chunk_hash, block_hashes });
+        let mut slices = Vec::from_iter(pieces.iter().map(|piece| IoSlice::new(piece.as_ref())));
         slices.push(IoSlice::new(&trailer));
 
-        let reserved_bytes = get_footprint(length);
-        self.reserve_space(reserved_bytes)?;
+        self.reserve_space(get_footprint(length))?;
         let path = self.allocate_partial_path();
-        let mut partial = PartialChunk { store: self, path, reserved_bytes, is_renamed: false };
+        let partial =
+            PartialChunk { store: self, chunk_id, length, chunk_hash, path, is_renamed: false };
         let mut file = open_private_file(&partial.path, true)?;
         if byte_count >= MIN_PREALLOCATED_BYTES {
             // This saves one of 5 disk requests on ext4. The write reports a lack of space.
@@ -72,15 +137,7 @@ impl Store {
                 fallocate(&file, FallocateFlags::empty(), 0, (byte_count + trailer.len()) as u64);
         }
         write_slices(&mut file, &mut slices).with_context("write", &partial.path)?;
-        file.sync_data().with_context("fsync", &partial.path)?;
-        fs::rename(&partial.path, self.get_chunk_path(chunk_id, length))
-            .with_context("rename", &partial.path)?;
-        partial.is_renamed = true;
-        if let Ok(metadata) = file.metadata() {
-            self.lock_recent_hashes().insert_hash(chunk_id, chunk_hash, &metadata);
-        }
-        sync_directory(self.chunk_directory())?;
-        self.publish_chunk(chunk_id, length)
+        Ok((partial, file))
     }
 
     /// Returns `length` if a chunk can have it, and `block_hashes` has one hash for each block.
@@ -113,7 +170,7 @@ fn write_slices(file: &mut File, mut slices: &mut [IoSlice<'_>]) -> io::Result<(
 
 impl Drop for PartialChunk<'_> {
     fn drop(&mut self) {
-        self.store.release_space(self.reserved_bytes);
+        self.store.release_space(get_footprint(self.length));
         if !self.is_renamed
             && let Err(error) = remove_optional_file(&self.path)
         {

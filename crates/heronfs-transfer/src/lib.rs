@@ -8,6 +8,7 @@
 //! writer's window bounds the bytes in flight. A silent hop is therefore the fault of that hop
 //! alone, and its sender bypasses it.
 
+mod bundler;
 mod chain;
 mod digest;
 mod forward;
@@ -22,6 +23,7 @@ mod tier_requirement;
 mod uploader;
 mod window;
 
+pub use bundler::Bundler;
 pub use chain::Chain;
 pub use digest::BlockVerifier;
 pub use heronfs_memory::PooledBuffer;

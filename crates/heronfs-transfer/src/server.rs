@@ -10,10 +10,10 @@ use bytes::Bytes;
 use heronfs_memory::BlockBuffer;
 use heronfs_net::{Connection, ConnectionReader, ConnectionWriter, Network};
 use heronfs_proto::transfer::{
-    Bypass, ChunkDigest, ChunkHeader, Contention, CopyState, HolderEvent, MAX_CHAIN_LENGTH,
-    StreamId, UploadFailure, UploadFrame, UploadReply, WriterId,
+    Bypass, ChunkHeader, Contention, CopyState, HolderEvent, MAX_CHAIN_LENGTH, StreamId,
+    UploadFailure, UploadFrame, UploadReply, WriterId,
 };
-use heronfs_proto::{BLOCK_BYTES, ChunkId, ChunkSize, Identity, PeerId};
+use heronfs_proto::{BLOCK_BYTES, ChunkSize, Identity, PeerId};
 use tokio::io::AsyncWriteExt;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -53,16 +53,15 @@ pub struct BlockTraffic {
 
 /// Where an [`UploadServer`] stores chunks.
 pub trait ChunkSink: Send + Sync + 'static {
-    /// Returns whether `sender` may upload the chunk of `header`.
+    /// Returns whether `sender` may upload the chunks of `header`.
     fn is_authorized(&self, sender: &Identity, header: &ChunkHeader) -> bool;
 
-    /// Stores a chunk whose first block may not have arrived yet, and returns `Ok` only after it
-    /// is fsynced. `blocks` yields the verified blocks, or `None` if the upload is cancelled.
+    /// Stores an upload whose first block may not have arrived yet, and returns `Ok` only after all its
+    /// chunks are fsynced. `blocks` yields the verified blocks, or `None` if the upload is cancelled.
     /// The future is polled to completion. A chunk that is refused is still forwarded.
     fn store_chunk(
         &self,
-        chunk_id: ChunkId,
-        digest: &ChunkDigest,
+        header: &ChunkHeader,
         blocks: impl Future<Output = Option<Vec<Bytes>>> + Send,
     ) -> impl Future<Output = Result<(), UploadFailure>> + Send;
 
@@ -293,7 +292,7 @@ impl<S: ChunkSink> UploadServer<S> {
         mut header: ChunkHeader,
     ) -> Result<(), UploadFailure> {
         let verifier = BlockVerifier::new(self.chunk_size, header.chunk_id, header.digest.clone())
-            .filter(|_| header.downstream.len() <= MAX_CHAIN_LENGTH)
+            .filter(|_| header.downstream.len() <= MAX_CHAIN_LENGTH && header.has_valid_bundle())
             .ok_or(UploadFailure::Invalid)?;
         let cost_bytes = header.digest.length.max(MIN_UPLOAD_COST_BYTES);
         let budget = self.buffer_budget.clone();
@@ -359,13 +358,12 @@ impl<S: ChunkSink> StreamTask<S> {
 
     async fn run(self, header: ChunkHeader, feed: ChunkFeed) {
         let mut blocks = feed.blocks.clone();
-        let (chunk_id, digest) = (header.chunk_id, header.digest.clone());
         let relay_event =
             |event| self.session.send_reply(UploadReply::Event(self.stream_id, event));
-        let forwarding = forward_chunk(&self.pool, header, feed, relay_event);
+        let forwarding = forward_chunk(&self.pool, header.clone(), feed, relay_event);
         let (start_time, receipt_time) = (Instant::now(), OnceLock::new());
         let receiving = async {
-            let block_count = digest.block_hashes.len();
+            let block_count = header.digest.block_hashes.len();
             let blocks = blocks.wait_for(|blocks| blocks.len() == block_count).await.ok()?.clone();
             let state = self.get_received_state();
             self.session.report_state(self.stream_id, state);
@@ -377,7 +375,7 @@ impl<S: ChunkSink> StreamTask<S> {
             Some(blocks)
         };
         let storing = async {
-            let result = self.sink.store_chunk(chunk_id, &digest, receiving).await;
+            let result = self.sink.store_chunk(&header, receiving).await;
             match receipt_time.get().map(|time| time.elapsed() >= SLOW_STORE_DURATION) {
                 Some(true) => drop(self.slow_store_count.fetch_add(1, Ordering::Relaxed)),
                 Some(false) => self.slow_store_count.store(0, Ordering::Relaxed),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use heronfs_net::Network;
 use heronfs_proto::transfer::{
-    Bypass, ChunkDigest, ChunkHeader, CopyState, HolderEvent, UploadFailure, WriterId,
+    Bundle, Bypass, ChunkDigest, ChunkHeader, CopyState, HolderEvent, UploadFailure, WriterId,
 };
 use heronfs_proto::{BLOCK_BYTES, BootTime, Capability, ChunkId, Contact, Hash, MIN_COPIES};
 use parking_lot::Mutex;
@@ -155,13 +155,24 @@ impl Uploader {
         chunk: OutgoingChunk,
         queue_permit: Option<WindowPermit>,
     ) -> Result<Vec<Contact>, UploadError> {
+        self.upload_bundle(chain, chunk, None, queue_permit).await
+    }
+
+    /// Like [`Self::upload_queued_chunk`]. With a `bundle`, `chunk` is the concatenation of its chunks.
+    pub(crate) async fn upload_bundle(
+        &self,
+        chain: &Chain,
+        chunk: OutgoingChunk,
+        bundle: Option<Bundle>,
+        queue_permit: Option<WindowPermit>,
+    ) -> Result<Vec<Contact>, UploadError> {
         let OutgoingChunk { chunk_id, data, block_hashes, capability } = chunk;
         let blocks = data.chunks(BLOCK_BYTES).map(|block| data.slice_ref(block)).collect();
         let (_, blocks) = watch::channel(blocks);
         let digest = ChunkDigest { length: data.len() as u32, block_hashes };
         let writer_id = self.0.writer_id;
         let header =
-            ChunkHeader { chunk_id, writer_id, digest, capability, downstream: Vec::new() };
+            ChunkHeader { chunk_id, writer_id, digest, capability, downstream: Vec::new(), bundle };
         let mut outcome = Outcome { queue_permit, ..Outcome::default() };
         for delay_ms in ATTEMPT_DELAYS_MS {
             if delay_ms > 0 {

@@ -8,13 +8,13 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use heronfs_net::{Network, NewCluster, create_cluster};
 use heronfs_proto::hash_tree::hash_blocks;
-use heronfs_proto::transfer::{ChunkDigest, ChunkHeader, Contention, UploadFailure};
+use heronfs_proto::transfer::{ChunkHeader, Contention, UploadFailure};
 use heronfs_proto::{
-    AvailabilityTier, BLOCK_BYTES, BlobId, ChunkId, ChunkSize, ClusterParameters, Contact,
-    Identity, Role, VolumeId,
+    AvailabilityTier, BLOCK_BYTES, BlobId, Capability, ChunkId, ChunkSize, ClusterParameters,
+    Contact, Identity, Role, VolumeId,
 };
 use heronfs_transfer::{
-    BlockTraffic, Chain, ChunkSink, OutgoingChunk, UploadError, UploadServer, Uploader,
+    BlockTraffic, Bundler, Chain, ChunkSink, OutgoingChunk, UploadError, UploadServer, Uploader,
 };
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
@@ -51,6 +51,7 @@ struct MemorySink {
     chunks: Mutex<BTreeMap<ChunkId, Vec<u8>>>,
     block_count: AtomicUsize,
     bytes_from_writer: AtomicUsize,
+    headers: Mutex<Vec<ChunkHeader>>,
     connection_count: AtomicUsize,
     crash: Notify,
 }
@@ -60,13 +61,13 @@ impl ChunkSink for MemorySink {
         if sender.role == Role::Admin {
             self.bytes_from_writer.fetch_add(header.digest.length as usize, Ordering::Relaxed);
         }
+        self.headers.lock().unwrap().push(header.clone());
         sender.role != Role::User
     }
 
     async fn store_chunk(
         &self,
-        chunk_id: ChunkId,
-        _digest: &ChunkDigest,
+        header: &ChunkHeader,
         blocks: impl Future<Output = Option<Vec<Bytes>>> + Send,
     ) -> Result<(), UploadFailure> {
         if self.behavior == Behavior::Full {
@@ -79,7 +80,13 @@ impl ChunkSink for MemorySink {
         if self.behavior == Behavior::SlowDisk {
             tokio::time::sleep(std::time::Duration::from_millis(500)).await;
         }
-        self.chunks.lock().unwrap().insert(chunk_id, blocks.concat());
+        let mut remainder = Bytes::from(blocks.concat());
+        for (chunk_id, length) in header.list_chunks() {
+            self.chunks
+                .lock()
+                .unwrap()
+                .insert(chunk_id, remainder.split_to(length as usize).into());
+        }
         Ok(())
     }
 
@@ -124,6 +131,7 @@ fn start_holder(cluster: &NewCluster, behavior: Behavior) -> TestHolder {
         chunks: Mutex::default(),
         block_count: 0.into(),
         bytes_from_writer: 0.into(),
+        headers: Mutex::default(),
         connection_count: 0.into(),
         crash: Notify::new(),
     });
@@ -237,6 +245,90 @@ async fn small_chunks_share_connections() {
     assert_eq!(results.len(), 1000);
     let max_connection_count = 6 + 6 * 5;
     assert!(fixture.sum_counter(|sink| &sink.connection_count) <= max_connection_count);
+}
+
+/// Returns the only chunk of the packed blob with the sequence `number`.
+fn build_packed_chunk(number: u64, length: usize) -> OutgoingChunk {
+    let mut chunk = build_chunk(number as u32, length);
+    chunk.chunk_id.blob_id.sequence = BlobId::PACK_MARK | number;
+    chunk.chunk_id.index = 0;
+    OutgoingChunk { block_hashes: hash_blocks(get_chunk_size(), 0, &chunk.data), ..chunk }
+}
+
+impl Fixture {
+    /// Uploads `chunks` concurrently, and checks that each reported holder has its chunk.
+    async fn upload_packed_chunks(
+        &self,
+        chunks: impl Iterator<Item = OutgoingChunk>,
+    ) -> Vec<Result<usize, UploadError>> {
+        let bundler = Bundler::new(self.uploader.clone(), get_chunk_size());
+        let uploads = chunks.map(async |chunk| {
+            let stored = bundler.upload_chunk(&self.chain, chunk.clone()).await?;
+            for holder in self.holders.iter().filter(|holder| stored.contains(&holder.contact)) {
+                assert!(holder.sink.chunks.lock().unwrap()[&chunk.chunk_id] == chunk.data);
+            }
+            Ok(stored.len())
+        });
+        futures::future::join_all(uploads).await
+    }
+}
+
+#[tokio::test]
+async fn concurrent_chunks_of_a_pack_share_uploads_up_to_the_chunk_size() {
+    for (max_length, max_upload_count) in [(100, 4 + 2 * 2), (BLOCK_BYTES, 4 + 2 * 8)] {
+        let fixture = Fixture::start(6, &[]);
+        // The order of arrival is not that of the IDs.
+        let numbers = (0..128).map(|index| index * 37 % 128);
+        let chunks = numbers.map(|it| build_packed_chunk(it, max_length - it as usize % 100));
+        assert_eq!(fixture.upload_packed_chunks(chunks).await, vec![Ok(6); 128]);
+        let upload_count = fixture.holders[0].sink.headers.lock().unwrap().len();
+        assert!(upload_count <= max_upload_count, "{upload_count} uploads");
+    }
+}
+
+#[tokio::test]
+async fn bundle_has_only_chunks_with_its_capability() {
+    let fixture = Fixture::start(3, &[]);
+    let build_capability = |id: ChunkId| Capability(vec![id.blob_id.sequence as u8 / 10].into());
+    let chunks = (0..64).map(|number| build_packed_chunk(number, 10));
+    let chunks = chunks.map(|it| OutgoingChunk { capability: build_capability(it.chunk_id), ..it });
+    assert_eq!(fixture.upload_packed_chunks(chunks).await, vec![Ok(3); 64]);
+    let headers = fixture.holders[0].sink.headers.lock().unwrap();
+    assert!(headers.iter().any(|header| header.bundle.is_some()));
+    for header in headers.iter() {
+        assert!(header.list_chunks().iter().all(|it| build_capability(it.0) == header.capability));
+    }
+}
+
+#[tokio::test]
+async fn bundle_bypasses_a_failed_holder_and_fails_each_chunk_without_three_copies() {
+    let build_chunks = || (0..64).map(|number| build_packed_chunk(number, 5000));
+    for behavior in [Behavior::Silent, Behavior::Full] {
+        let results =
+            Fixture::start(4, &[(1, behavior)]).upload_packed_chunks(build_chunks()).await;
+        assert_eq!(results, vec![Ok(3); 64], "{behavior:?}");
+    }
+    let fixture = Fixture::start(3, &[(1, Behavior::Full)]);
+    let failure = Some(UploadFailure::NoSpace);
+    let expected = build_chunks().map(|OutgoingChunk { chunk_id, .. }| {
+        Err(UploadError::TooFewHolders { chunk_id, stored_count: 2, failure })
+    });
+    assert_eq!(fixture.upload_packed_chunks(build_chunks()).await, Vec::from_iter(expected));
+}
+
+#[tokio::test]
+async fn bundle_outlasts_the_cancellation_of_its_first_chunk() {
+    let fixture = Fixture::start(3, &[]);
+    let bundler = Bundler::new(fixture.uploader.clone(), get_chunk_size());
+    let upload = |number| bundler.upload_chunk(&fixture.chain, build_packed_chunk(number, 10));
+    let mut uploads = Vec::from_iter((0..10).map(|number| Box::pin(upload(number))));
+    for upload in &mut uploads {
+        assert!(futures::poll!(upload).is_pending());
+    }
+    let last_upload = uploads.pop().unwrap();
+    drop(uploads);
+    assert_eq!(last_upload.await.unwrap().len(), 3);
+    assert!(fixture.holders[0].sink.headers.lock().unwrap().iter().any(|it| it.bundle.is_some()));
 }
 
 #[tokio::test]

@@ -31,7 +31,7 @@ pub(crate) use chunk_sender::join_task;
 pub use commit::StoredContent;
 pub use directory_reservation::DirectoryReservation;
 use heronfs_net::Network;
-use heronfs_transfer::{BufferPool, Uploader};
+use heronfs_transfer::{BufferPool, Bundler, Uploader};
 pub use local_file::{PERMISSION_BITS, TreePath, hash_file, read_attributes};
 pub use name_reservation::NameReservation;
 pub use upload::Upload;
@@ -39,6 +39,7 @@ pub use upload::Upload;
 /// What all writes of one client share.
 pub(crate) struct WriteState {
     uploader: Uploader,
+    bundler: Bundler,
     /// The bytes in the temporary files of all uploads.
     spooled_bytes: Arc<AtomicU64>,
     backlog_window: backlog_window::BacklogWindow,
@@ -50,8 +51,10 @@ pub(crate) struct WriteState {
 
 impl WriteState {
     pub(crate) fn new(network: Network) -> Self {
+        let (chunk_size, uploader) = (network.parameters().chunk_size, Uploader::new(network));
         Self {
-            uploader: Uploader::new(network),
+            bundler: Bundler::new(uploader.clone(), chunk_size),
+            uploader,
             spooled_bytes: Arc::default(),
             backlog_window: Default::default(),
             chunk_buffers: BufferPool::default(),

@@ -9,13 +9,13 @@ use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use heronfs_proto::path::Name;
 use heronfs_proto::{BootTime, ChunkId, Contact, SegmentId};
-use heronfs_transfer::{Chain, OutgoingChunk, UploadError};
+use heronfs_transfer::{Bundler, Chain, OutgoingChunk, UploadError};
 use tokio::sync::{mpsc, watch};
 
-use super::StoredContent;
 use super::allocation::PendingBlob;
 use super::chunk::{HashedChunk, RootHasher};
 use super::upload_key::UploadKey;
+use super::{StoredContent, WriteState};
 use crate::sequence::{BlobUpload, ChunkTransfer};
 use crate::{Client, Result};
 
@@ -106,9 +106,14 @@ fn transfer_chunk<'a>(
     let (data, block_hashes) = (chunk.data.clone(), chunk.block_hashes.clone());
     let queue_permit = chunk.permits.queue.take();
     let chunk = OutgoingChunk { chunk_id, data, block_hashes, capability };
-    let uploader = &client.write_state().uploader;
-    async move { (chunk_id, uploader.upload_queued_chunk(&chain, chunk, queue_permit).await) }
-        .boxed()
+    let WriteState { uploader, bundler, .. } = client.write_state();
+    let upload = async move {
+        match queue_permit {
+            None if Bundler::accepts_chunk(&chunk) => bundler.upload_chunk(&chain, chunk).await,
+            _ => uploader.upload_queued_chunk(&chain, chunk, queue_permit).await,
+        }
+    };
+    upload.map(move |result| (chunk_id, result)).boxed()
 }
 
 /// The chain of the latest placement of each unfinished segment, which its chunks share.

@@ -4,24 +4,19 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use bytes::Bytes;
 use heronfs_exchange::{DiskClass, DiskJob};
 use heronfs_net::Network;
 use heronfs_proto::hash_tree::merge_hashes;
-use heronfs_proto::transfer::{ChunkDigest, ChunkHeader, Contention, TrafficClass, UploadFailure};
-use heronfs_proto::{
-    BLOCK_BYTES, BootTime, ChunkBitmap, ChunkId, Hash, Identity, SegmentHashes, SegmentId,
-};
+use heronfs_proto::transfer::{TrafficClass, UploadFailure};
+use heronfs_proto::{BLOCK_BYTES, BootTime, ChunkBitmap, ChunkId, Hash, SegmentHashes, SegmentId};
 use heronfs_replica::{ChunkRead, ChunkReadResult};
-use heronfs_store::{Store, StoreError};
-use heronfs_transfer::{BlockTraffic, ChunkSink};
+use heronfs_store::{Store, StoreError, VerifiedChunk};
 use tokio::sync::{mpsc, oneshot};
 
 use super::disk::{Disk, Priority};
 use super::disk_set::DiskSet;
 use super::limiter::Limiter;
 use super::pull::SharedPullState;
-use crate::repair_rate::Direction;
 use crate::{PeerCore, PeerInput};
 
 /// A witness confirms the chunks that it has re-hashed by then. A slow disk could not finish a
@@ -71,28 +66,33 @@ pub(super) struct DataPlane {
 }
 
 impl DataPlane {
-    /// Stores verified `blocks`, and returns after the fsync.
-    pub(super) async fn write_chunk(
+    /// Stores `chunks` on `disk` in one job. After their fsyncs, it returns the IDs of those that are
+    /// stored, and a failure unless all are.
+    pub(super) async fn write_chunks(
         &self,
+        disk: &Disk,
         class: DiskClass,
-        chunk_id: ChunkId,
-        digest: &ChunkDigest,
-        blocks: Vec<Bytes>,
-    ) -> Result<(), UploadFailure> {
-        let block_hashes = digest.block_hashes.clone();
-        let chunk_hash = merge_hashes(&block_hashes);
+        chunks: Vec<VerifiedChunk>,
+    ) -> (Vec<ChunkId>, Result<(), UploadFailure>) {
+        let chunk_id = chunks[0].chunk_id;
+        let byte_count = chunks.iter().map(|chunk| chunk.count_bytes() as u64).sum();
         let write = move |store: &Store| {
             // A write capability outlives the commit, and must not change committed content.
-            if store.open_chunk(chunk_id).is_ok_and(|file| file.chunk_hash() != chunk_hash) {
-                return Ok(false);
-            }
-            store.write_verified_chunk(chunk_id, &blocks, block_hashes).map(|()| true)
+            let has_other_content = |chunk: &VerifiedChunk| {
+                (store.open_chunk(chunk.chunk_id))
+                    .is_ok_and(|file| file.chunk_hash() != merge_hashes(&chunk.block_hashes))
+            };
+            let mut stored_ids = Vec::new();
+            let result = match chunks.iter().any(has_other_content) {
+                true => Ok(false),
+                false => store.write_verified_chunks(chunks, &mut stored_ids).map(|()| true),
+            };
+            (stored_ids, result)
         };
-        let job = DiskJob { class, byte_count: digest.length.into(), is_write: true };
-        let disk = self.disks.select_disk(chunk_id);
-        let result = disk.run_queued(job, write).await;
+        let job = DiskJob { class, byte_count, is_write: true };
+        let (stored_ids, result) = disk.run_queued(job, write).await;
         super::memory::record_transfer_end();
-        match result {
+        let result = match result {
             Ok(true) => Ok(()),
             Ok(false) => Err(UploadFailure::Invalid),
             Err(StoreError::Full { .. }) => Err(UploadFailure::NoSpace),
@@ -102,7 +102,8 @@ impl DataPlane {
                 }
                 Err(UploadFailure::Disk)
             }
-        }
+        };
+        (stored_ids, result)
     }
 
     /// Re-hashes a chunk from the disk, and withdraws it if it is corrupt, unreadable or missing.
@@ -237,46 +238,6 @@ pub(super) fn classify_check(
         // deletion that follows the withdrawal does not remove it.
         Err(_) if store.forget_chunk(chunk_id) => VerifyOutcome::Lost,
         Err(_) => VerifyOutcome::Unknown,
-    }
-}
-
-impl ChunkSink for DataPlane {
-    fn is_authorized(&self, sender: &Identity, header: &ChunkHeader) -> bool {
-        let ChunkHeader { capability, chunk_id, digest, .. } = header;
-        self.network
-            .verify_upload_capability(capability, sender, *chunk_id, digest.length.into())
-            .is_ok()
-    }
-
-    async fn store_chunk(
-        &self,
-        chunk_id: ChunkId,
-        digest: &ChunkDigest,
-        blocks: impl Future<Output = Option<Vec<Bytes>>> + Send,
-    ) -> Result<(), UploadFailure> {
-        let begin_upload = move |core: &mut PeerCore| core.begin_upload(BootTime::now(), chunk_id);
-        self.core.access_core(begin_upload).await.unwrap_or(Err(UploadFailure::Leaving))?;
-        let result = match blocks.await {
-            Some(blocks) => self.write_chunk(DiskClass::Upload, chunk_id, digest, blocks).await,
-            None => Err(UploadFailure::Unreachable),
-        };
-        // The writer's `ConfirmCopies` must find the chunk, so wait until the core has applied this.
-        let input = PeerInput::UploadFinished(chunk_id, result.ok().map(|()| digest.length));
-        let finish_upload = move |core: &mut PeerCore| core.handle_input(BootTime::now(), input);
-        self.core.access_core(finish_upload).await.ok_or(UploadFailure::Leaving)?;
-        result
-    }
-
-    async fn wait_for_bandwidth(&self, byte_count: usize) {
-        // The block is forwarded as soon as it is received, so it counts in both directions.
-        tokio::join!(
-            self.limiter.wait_for_bandwidth(Direction::Receive, byte_count),
-            self.limiter.wait_for_bandwidth(Direction::Send, byte_count),
-        );
-    }
-
-    fn measure_contention(&self, traffic: BlockTraffic) -> Option<Contention> {
-        self.limiter.measure_contention(traffic)
     }
 }
 

@@ -47,6 +47,7 @@ mod state_file;
 mod storage_directories;
 mod timer;
 mod unbound_directory;
+mod uploads;
 
 use std::io;
 use std::net::SocketAddr;

@@ -17,9 +17,10 @@ use heronfs_proto::read::{
     BlockHeader, BufferState, HEARTBEAT_INTERVAL, LoadRequest, MissingCause, ReaderMessage,
     SourceMessage,
 };
-use heronfs_proto::transfer::{ChunkDigest, TrafficClass};
+use heronfs_proto::transfer::TrafficClass;
 use heronfs_proto::{BLOCK_BYTES, BootTime, Capability, ChunkId, Contact, Hash};
 use heronfs_replica::MAX_ACTIVE_PULL_COUNT;
+use heronfs_store::VerifiedChunk;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
@@ -242,9 +243,10 @@ impl Pull {
         if cancellation.run_until_cancelled(self.fetch_chunk(&sources)).await == Some(true) {
             let VerifiedPrefix { blocks, block_hashes, .. } = self.prefix;
             let length = blocks.iter().map(|block| block.len() as u32).sum();
-            let (class, digest) =
-                (DiskClass::Replication(self.class), ChunkDigest { length, block_hashes });
-            let result = self.plane.write_chunk(class, self.chunk_id, &digest, blocks).await;
+            let chunk = VerifiedChunk { chunk_id: self.chunk_id, pieces: blocks, block_hashes };
+            let (disk, class) =
+                (self.plane.disks.select_disk(self.chunk_id), DiskClass::Replication(self.class));
+            let (_, result) = self.plane.write_chunks(disk, class, vec![chunk]).await;
             stored_length = result.ok().map(|()| length);
         } else {
             let pulls = &self.plane.pulls;

@@ -7,7 +7,7 @@ use std::fs;
 use std::os::fd::BorrowedFd;
 use std::path::PathBuf;
 
-use heronfs_store::inspect;
+use heronfs_store::{VerifiedChunk, inspect};
 use rustix::io::Errno;
 use tempfile::tempdir;
 
@@ -92,6 +92,47 @@ fn chunk_is_not_in_the_inventory_if_either_fsync_fails() {
             assert_eq!(is_full, error != Errno::IO);
             assert!(store.get_inventory().is_empty());
         }
+    }
+}
+
+/// Writes 3 chunks together, and returns the result with the IDs of the stored ones.
+fn write_three_chunks(store: &Store) -> (Result<(), StoreError>, Vec<ChunkId>) {
+    let chunks = (0..3).map(|index| {
+        let data = generate_data(1 + index as usize);
+        let block_hashes = hash_blocks(store.chunk_size(), index, &data);
+        VerifiedChunk { chunk_id: build_chunk_id(index), pieces: vec![data], block_hashes }
+    });
+    let mut stored_ids = Vec::new();
+    (store.write_verified_chunks(chunks.collect(), &mut stored_ids), stored_ids)
+}
+
+#[test]
+fn chunks_that_are_written_together_fsync_each_file_and_then_all_directory_entries() {
+    let directory = tempdir().unwrap();
+    let data_directory = directory.path().canonicalize().unwrap();
+    let store = open_store(&data_directory);
+    let ((result, stored_ids), mut calls) = record_syncs(None, || write_three_chunks(&store));
+    result.unwrap();
+    assert_eq!(stored_ids, [0, 1, 2].map(build_chunk_id));
+    stored_ids.iter().for_each(|&chunk_id| store.verify_chunk(chunk_id).unwrap());
+    let mut paths = Vec::from_iter(inspect(&data_directory).unwrap().into_iter().map(|it| it.path));
+    let Some(Synced::Directory { mut entries }) = calls.pop() else { panic!("{calls:?}") };
+    paths.sort();
+    entries.sort();
+    assert_eq!(entries, paths);
+    let contents = paths.iter().map(|path| Synced::File { content: fs::read(path).unwrap() });
+    assert_eq!(calls, Vec::from_iter(contents));
+}
+
+#[test]
+fn no_chunk_that_is_written_with_others_is_stored_if_any_fsync_fails() {
+    for call_index in 0..4 {
+        let directory = tempdir().unwrap();
+        let store = open_store(directory.path());
+        let ((result, stored_ids), _) =
+            record_syncs(Some((call_index, Errno::IO)), || write_three_chunks(&store));
+        assert!(result.is_err() && stored_ids.is_empty() && store.get_inventory().is_empty());
+        assert_eq!(store.get_usage().used_bytes, 0);
     }
 }
 

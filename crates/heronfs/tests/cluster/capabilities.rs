@@ -14,7 +14,7 @@ use heronfs_proto::index::{IndexRequest, Mutation, Opened, Query, Reply, UploadR
 use heronfs_proto::path::{Name, RemotePath};
 use heronfs_proto::read::{LoadRequest, MissingCause, ReaderMessage, SourceMessage};
 use heronfs_proto::{Access, BLOCK_BYTES, BlobId, BootTime, Capability, ChunkId, Contact, RingKey};
-use heronfs_transfer::{Chain, OutgoingChunk, UploadError, Uploader};
+use heronfs_transfer::{Bundler, Chain, OutgoingChunk, UploadError, Uploader};
 
 use crate::access_control::{
     DENIED, FILE, REVOCATION_BOUND, create_credential, create_foreign_admin, create_user,
@@ -425,6 +425,52 @@ fn holder_refuses_every_upload_to_a_volume_at_its_quota() {
 #[should_panic(expected = "the first block of an upload is not charged")]
 fn holder_refuses_every_upload_to_a_volume_at_its_quota_without_retention() {
     upload_first_block_at_quota("0s");
+}
+
+#[test]
+fn bundle_stores_no_chunk_outside_its_capability_and_replaces_none() {
+    let cluster = TestCluster::start(3);
+    create_user(&cluster, "analyst", "write");
+    // With one thread, a bundle starts only once all its chunks are added.
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(async {
+        let (client, volume) =
+            (create_client(&cluster, "analyst"), "data".parse::<Name>().unwrap());
+        let request = Allocation::build_pack_request(8, &mut rand::rng());
+        let reply = client.call_index(&volume, request).await.unwrap();
+        let Allocation { blob_id, capability, .. } =
+            Allocation::list_from_reply(reply, BootTime::now()).unwrap().remove(0);
+        let chain = Chain::new(client.look_up_swarm(RingKey(0)).await.unwrap(), 3);
+        let network = Network::new(&load_credential(&cluster, "analyst")).unwrap();
+        let chunk_size = network.parameters().chunk_size;
+        let bundler = Bundler::new(Uploader::new(network), chunk_size);
+        let build_id = |number| ChunkId {
+            blob_id: BlobId { sequence: blob_id.sequence + number, ..blob_id },
+            index: 0,
+        };
+        // Four uploads are sent alone, so the last two share a bundle.
+        let upload_bundle = async |chunks: [(u64, &'static [u8]); 2]| {
+            let uploads =
+                [(0, b"0".as_slice()); 4].into_iter().chain(chunks).map(|(number, data)| {
+                    let (chunk_id, block_hashes) = (build_id(number), vec![hash_block(0, data)]);
+                    let capability = capability.clone();
+                    let chunk =
+                        OutgoingChunk { chunk_id, data: data.into(), block_hashes, capability };
+                    bundler.upload_chunk(&chain, chunk)
+                });
+            futures::future::join_all(uploads).await.pop().unwrap().map(|holders| holders.len())
+        };
+        assert_eq!(upload_bundle([(1, b"1"), (2, b"2")]).await, Ok(3));
+        assert_eq!(
+            upload_bundle([(1, b"1"), (8, b"8")]).await,
+            Err(UploadError::Denied(build_id(8)))
+        );
+        assert!(upload_bundle([(1, b"1"), (2, b"X")]).await.is_err());
+        for chunk in cluster.peers().iter().flat_map(|peer| peer.list_chunks().unwrap()) {
+            let number = chunk.chunk_id.blob_id.sequence - blob_id.sequence;
+            assert!(number < 3 && std::fs::read(chunk.path).unwrap()[0] == b'0' + number as u8);
+        }
+    });
 }
 
 #[test]
