@@ -6,7 +6,7 @@ import pytest
 
 from local_cluster import TIMEOUT_S
 
-DIRECTORY_COUNT = 24
+DIRECTORY_COUNT = 40
 FILES_PER_DIRECTORY = 1000
 
 
@@ -22,10 +22,7 @@ def tree(cluster, tmp_path_factory):
     return "/data/fsck-renames"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="subdirectories are listed by path"
-)
-@pytest.mark.parametrize("suffix", ["", "/22"], ids=["root", "subdirectory"])
+@pytest.mark.parametrize("suffix", ["", "/38"], ids=["root", "subdirectory"])
 def test_rename_during_fsck_hides_no_file(cluster, tree, suffix):
     path = tree + suffix
     with cluster.start("fsck", tree, "--all", "--json") as process:
@@ -36,5 +33,4 @@ def test_rename_during_fsck_hides_no_file(cluster, tree, suffix):
         exit_code = process.wait(TIMEOUT_S)
     cluster.run("mv", f"{path}-renamed", path)
     totals = json.loads(lines[-1])
-    if exit_code == 0 and totals["file_count"] != DIRECTORY_COUNT * FILES_PER_DIRECTORY:
-        pytest.fail(f"fsck exited with 0 and reported {totals}")
+    assert (exit_code, totals["file_count"]) == (0, DIRECTORY_COUNT * FILES_PER_DIRECTORY)

@@ -2,6 +2,7 @@
 
 mod copy_cache;
 mod copy_counter;
+mod listing;
 
 use std::collections::BTreeMap;
 use std::future::ready;
@@ -9,27 +10,22 @@ use std::sync::Arc;
 
 use futures::channel::mpsc;
 use futures::future::RemoteHandle;
-use futures::stream::BoxStream;
 use futures::{FutureExt, SinkExt, Stream, StreamExt, TryStreamExt, stream};
 use heronfs_proto::admin::COPY_HISTOGRAM_BUCKETS;
 use heronfs_proto::control::Holder;
-use heronfs_proto::index::{Entry, IndexError, ListedEntry};
+use heronfs_proto::index::Entry;
 use heronfs_proto::path::RemotePath;
-use heronfs_proto::{CHUNKS_PER_SEGMENT, ChunkBitmap, MIN_COPIES, SegmentId};
+use heronfs_proto::{ChunkBitmap, MIN_COPIES, SegmentId};
 
 pub use self::copy_cache::CopyCache;
 use self::copy_counter::{ConfirmedCopies, CopyCounter, has_minimum};
+use self::listing::{Batch, PARTS_PER_BATCH};
 use crate::sequence::{Copies, list_file_chunks};
-use crate::{Client, Error, ErrorKind, Result};
+use crate::{Client, ErrorKind, Result};
 
-/// A batch of files ends at about this many parts of segments, which bounds its memory.
-const PARTS_PER_BATCH: u64 = 1024;
-const MAX_CONCURRENT_BATCHES: usize = 8;
-const MAX_CONCURRENT_LISTINGS: usize = 4;
+const MAX_CONCURRENT_BATCHES: usize = 16;
 /// The bound on the files at risk of one batch whose versions are looked up at once.
 const MAX_CONCURRENT_VERSION_QUERIES: usize = 32;
-
-type Batch = Vec<(RemotePath, Entry)>;
 
 /// Element `i` counts the chunks with `i` live copies, and the last also those with more.
 type CopyHistogram = [u64; COPY_HISTOGRAM_BUCKETS];
@@ -183,79 +179,6 @@ impl Client {
             checks.try_buffered(MAX_CONCURRENT_BATCHES)
         });
         Box::pin(checks.flatten().map_ok(|files| stream::iter(files).map(Ok)).try_flatten())
-    }
-
-    /// Lists at least the files below `root`. Each page needs the previous one, so the subdirectories
-    /// of a tree of several pages are listed concurrently, in any order.
-    async fn list_concurrently(
-        &self,
-        root: &RemotePath,
-    ) -> Result<BoxStream<'static, Result<ListedEntry>>> {
-        let first_page = self.list_page(root, true, None).await?;
-        if first_page.next.is_none() {
-            return Ok(stream::iter(first_page.items).map(Ok).boxed());
-        }
-        let (mut directories, mut entries) = (vec![root.clone()], Vec::new());
-        while let [directory] = &directories[..] {
-            let page = match self.list_page(directory, false, None).await {
-                Ok(page) if page.next.is_none() => page,
-                _ => break,
-            };
-            let subdirectories = page.items.iter().filter(|it| it.entry.is_directory());
-            directories = subdirectories.map(|it| root.with_path(it.path.clone())).collect();
-            entries.extend(page.items);
-        }
-        let (client, root) = (self.clone(), root.clone());
-        let listings = stream::iter(directories).map(move |directory| {
-            // A subdirectory may have been removed or replaced meanwhile.
-            let is_root = directory == root;
-            client.list(&directory, true).filter(move |item| {
-                let is_gone = matches!(
-                    item,
-                    Err(Error::Index(IndexError::NotFound(_) | IndexError::NotADirectory(_)))
-                );
-                ready(is_root || !is_gone)
-            })
-        });
-        Ok(stream::iter(entries)
-            .map(Ok)
-            .chain(listings.flatten_unordered(MAX_CONCURRENT_LISTINGS))
-            .boxed())
-    }
-
-    /// Sends the file `root`, or every file below it, until `sender` is closed.
-    async fn list_batches(
-        &self,
-        root: RemotePath,
-        sender: &mut mpsc::Sender<Result<Batch>>,
-    ) -> Result<()> {
-        let entry = self.stat(&root).await?;
-        let mut entries = match entry.is_directory() {
-            true => self
-                .list_concurrently(&root)
-                .await?
-                .chain(self.list_preserved_files(&root))
-                .left_stream(),
-            false => {
-                stream::iter([Ok(ListedEntry { path: root.path.clone(), entry })]).right_stream()
-            }
-        };
-        let segment_bytes = self.parameters().chunk_size.get_chunk_offset(CHUNKS_PER_SEGMENT);
-        let (mut batch, mut part_count) = (Batch::new(), 0);
-        while let Some(ListedEntry { path, entry }) = entries.try_next().await? {
-            if entry.is_file() {
-                part_count += entry.blobs.len().max(1) as u64 + entry.size / segment_bytes;
-                batch.push((root.with_path(path), entry));
-            }
-            if part_count >= PARTS_PER_BATCH {
-                part_count = 0;
-                if sender.send(Ok(std::mem::take(&mut batch))).await.is_err() {
-                    return Ok(());
-                }
-            }
-        }
-        let _ = sender.send(Ok(batch)).await;
-        Ok(())
     }
 }
 
