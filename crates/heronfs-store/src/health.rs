@@ -5,8 +5,8 @@ use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use heronfs_proto::ChunkId;
-use rustix::fs::{Access, AtFlags, CWD, Mode, StatxFlags, chmod, statx};
+use heronfs_proto::{ChunkId, Hash};
+use rustix::fs::{Access, AtFlags, CWD, Mode, OFlags, StatxFlags, chmod, statx};
 
 use crate::chunk_file::Trailer;
 use crate::error::IoContext;
@@ -35,6 +35,19 @@ impl Store {
             return rustix::fs::access(&path, Access::READ_OK).with_context("read", &path);
         }
         ChunkFile::open(path, chunk_id, length).map(drop)
+    }
+
+    /// Returns the hash of a chunk whose file and trailer are intact, with one lookup of its path. After
+    /// `None`, [`Self::check_chunk_file`] and [`Self::open_chunk`] give the cause.
+    pub fn find_intact_hash(&self, chunk_id: ChunkId) -> Option<Hash> {
+        self.find_recent_hash(chunk_id).or_else(|| {
+            let length = self.get_chunk_length(chunk_id)?;
+            let path = self.get_chunk_path(chunk_id, length);
+            // The path may name a FIFO.
+            let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
+            let file = rustix::fs::open(&path, flags, Mode::empty()).ok()?.into();
+            Some(ChunkFile::read_trailer(&file, &path, chunk_id, length).ok()?.chunk_hash())
+        })
     }
 
     /// Checks that the data directory is still the one that was locked, and that the kernel permits

@@ -14,11 +14,12 @@ use crate::Store;
 /// The store remembers between this many chunks and twice as many.
 const GENERATION_LENGTH: usize = 1024;
 
-/// The inode number and the `ctime`, which every replacement or change of a file alters.
-type FileState = (u64, i64, i64);
+/// The inode number and the `ctime`, which every replacement or change of a file alters, and for a change
+/// within one tick of that clock the size and the mode.
+type FileState = (u64, i64, i64, u64, u32);
 
 fn get_file_state(metadata: &Metadata) -> FileState {
-    (metadata.ino(), metadata.ctime(), metadata.ctime_nsec())
+    (metadata.ino(), metadata.ctime(), metadata.ctime_nsec(), metadata.len(), metadata.mode())
 }
 
 /// The current generation, and the one before it.

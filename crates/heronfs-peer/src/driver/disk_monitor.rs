@@ -72,13 +72,12 @@ fn check_copy(
     chunk_id: ChunkId,
     is_compared: bool,
 ) -> Result<Option<Hash>, VerifyOutcome> {
+    let (store, _running) = (disk.store(), disk.running.start_operation());
+    if is_compared && let Some(hash) = store.find_intact_hash(chunk_id) {
+        return Ok(Some(hash));
+    }
     match check_file(disk, chunk_id) {
-        VerifyOutcome::Intact => {
-            let _running = disk.running.start_operation();
-            let read_hash = || read_chunk_hash(disk.store(), chunk_id);
-            let get_hash = || disk.store().find_recent_hash(chunk_id).map_or_else(read_hash, Ok);
-            is_compared.then(get_hash).transpose()
-        }
+        VerifyOutcome::Intact => is_compared.then(|| read_chunk_hash(store, chunk_id)).transpose(),
         outcome => Err(outcome),
     }
 }
