@@ -307,3 +307,8 @@ took 20 s instead of 30. The slowest of 20 readers with the default cache fell f
 machines differed too, and plain TCP was not measured again. With all 40 reading, single reads had 1.70 and 1.48; they were not traced.
 
 On 10 hosts, the same commit lost power twice under 20 writers. All 237 acknowledged files were intact, 109 of them written on a mount.
+
+# Power cuts of release 0.3.0
+
+**The question.** The write-ahead log, packs and the mount's commit queue are new, and only the simulator has dropped their unsynced writes, on a modelled disk. A kill on one machine keeps the page cache.
+Do they survive real power cuts of all hosts at once? Ten VMs are the fewest that `scripts/run-host` takes.
