@@ -36,6 +36,9 @@ pub struct RunArguments {
     /// The number of command line clients
     #[arg(long, default_value_t = 4)]
     cli_clients: usize,
+    /// The number of library clients, which use directory leases
+    #[arg(long, default_value_t = 2)]
+    library_clients: usize,
     /// The number of mounts; needs /dev/fuse
     #[arg(long, default_value_t = 0)]
     mount_clients: usize,
@@ -88,6 +91,7 @@ fn record_and_save(arguments: RunArguments) -> Result<History> {
         peer_count: arguments.peers,
         duration: arguments.duration,
         cli_client_count: arguments.cli_clients,
+        library_client_count: arguments.library_clients,
         mount_client_count: arguments.mount_clients,
         s3_client_count: arguments.s3_clients,
         has_partitions: arguments.partitions,

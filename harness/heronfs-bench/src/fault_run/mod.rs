@@ -19,7 +19,9 @@ use heronfs_workload::{CommandRunner, derive_number};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-use self::clients::{Catalog, CliClient, Client, Daemon, Generator, MountClient, S3Client};
+use self::clients::{
+    Catalog, CliClient, Client, Daemon, Generator, LibraryClient, MountClient, S3Client,
+};
 use self::copies::check_convergence;
 use self::faults::{FIRST_GROUP_ID, FaultInjector};
 
@@ -46,6 +48,8 @@ pub struct RunOptions {
     pub peer_count: usize,
     /// The number of clients that run commands.
     pub cli_client_count: usize,
+    /// The number of library clients in this process.
+    pub library_client_count: usize,
     /// The number of clients with a mount each. They need `/dev/fuse`.
     pub mount_client_count: usize,
     /// The number of clients with an S3 endpoint each. They need `curl` 7.84 or later.
@@ -79,6 +83,7 @@ impl RunOptions {
             seed: 0,
             peer_count: 16,
             cli_client_count: 4,
+            library_client_count: 0,
             mount_client_count: 0,
             s3_client_count: 0,
             has_partitions: false,
@@ -249,6 +254,9 @@ fn start_clients(
     }
     for _ in 0..options.cli_client_count {
         clients.push(Box::new(CliClient::new(runner.clone())));
+    }
+    for _ in 0..options.library_client_count {
+        clients.push(Box::new(LibraryClient::connect(cluster)?));
     }
     Ok(clients)
 }

@@ -4,6 +4,7 @@ mod catalog;
 mod cli;
 mod daemon;
 mod generator;
+mod library;
 mod mount;
 mod s3;
 
@@ -14,6 +15,7 @@ pub(crate) use cli::{CliClient, parse_listing};
 pub(crate) use daemon::Daemon;
 pub(crate) use generator::Generator;
 use heronfs_check::history::{Interface, Request, Response};
+pub(crate) use library::LibraryClient;
 pub(crate) use mount::MountClient;
 pub(crate) use s3::S3Client;
 
