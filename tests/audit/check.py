@@ -15,6 +15,12 @@ ACCESS_BOUND_S = 60
 LISTED_ENTRY_LIFETIME_S = 1
 ALLOWED_COPY_COUNTS = range(3, 7)
 MAX_NEIGHBOR_COUNT = 48
+# An upload gets 4 copies on always-on peers, of which two can fail.
+MIN_ALWAYS_ON_COPY_COUNT = 2
+ERASING_FAULT_KINDS = [
+    *("wipe", "rollback", "corrupt", "failed_disk", "power_cut"),
+    *("missing_disk", "replaced_disk", "restored_disk"),
+]
 
 
 @dataclass
@@ -69,12 +75,16 @@ def matches_version(read: Record, content: Record | None) -> bool:
 
 
 def is_excused(request: Record, faults: list[Record]) -> bool:
-    """Only a fault of over two peers, or of the client itself, excuses a failure."""
+    """Only a fault of over two peers, or of the client itself, excuses a failure.
+
+    A mass shutdown does not, because it spares the always-on peers.
+    """
     return any(
         fault["start"] <= request["end"]
         and request["start"] <= fault["end"]
         and (len(fault["targets"]) > 2 or request["interface"] == "reader-mount")
         and len(fault["targets"]) not in (1, 2)
+        and fault["kind"] != "mass_shutdown"
         for fault in faults
     )
 
@@ -86,7 +96,18 @@ def count_erased_disks(request: Record, faults: list[Record]) -> int:
         for fault in faults
         if fault["start"] <= request["end"]
         and request["start"] <= fault["end"]
-        and fault["kind"] in ("wipe", "rollback", "corrupt", "failed_disk", "power_cut")
+        and fault["kind"] in ERASING_FAULT_KINDS
+    )
+
+
+def count_unrepaired_disks(sample: Record, faults: list[Record]) -> int:
+    """A shortage can last until the repair after the round of its fault."""
+    return sum(
+        len(fault["targets"])
+        for fault in faults
+        if fault["start"] <= sample["end"]
+        and sample["start"] <= fault["repaired_at"]
+        and fault["kind"] in (*ERASING_FAULT_KINDS, "mass_shutdown")
     )
 
 
@@ -137,6 +158,20 @@ def check_log(log: Record, appends: list[Record]) -> Iterator[str]:
     yield from (f"append: {log['path']} has the unknown record {name}" for name in counts)
 
 
+def check_fsck(record: Record) -> Iterator[str]:
+    def list_counts(histogram: dict[str, int]) -> list[int]:
+        return sorted(map(int, Counter(histogram).elements()))
+
+    for path, file in record["files"].items():
+        fewest, most = list_counts(file["fewest"]), list_counts(file["most"])
+        reported = list_counts(file["reported"][0]) if len(file["reported"]) == 1 else []
+        if len(reported) != len(most) or not all(
+            lower - record["max_undercount"] <= count <= upper
+            for lower, count, upper in zip(fewest, reported, most, strict=True)
+        ):
+            yield f"fsck: {record['options']} at {record['start']:.1f}: {path}: {file}"
+
+
 def check_history(history: list[Record]) -> Iterator[str]:
     """Yield one description for each violation, which starts with the name of the promise."""
     versions = build_versions(history)
@@ -158,6 +193,19 @@ def check_history(history: list[Record]) -> Iterator[str]:
         elif record["type"] == "upload":
             if record["copy_count"] + count_erased_disks(record, faults) < ALLOWED_COPY_COUNTS[0]:
                 yield f"acknowledgement: {record}"
+            if record.get("always_on_count", math.inf) < MIN_ALWAYS_ON_COPY_COUNT:
+                yield f"placement: {record}"
+        elif record["type"] == "sample":
+            if (
+                record["copy_count"] + count_unrepaired_disks(record, faults)
+                < ALLOWED_COPY_COUNTS[0]
+            ):
+                yield f"drop: {record}"
+        elif record["type"] == "fsck":
+            yield from check_fsck(record)
+        elif record["type"] == "result":
+            if record["actual"] != record["expected"]:
+                yield f"{record['promise']}: {record}"
         elif record["type"] == "stability":
             if not record["is_stable"] or record["neighbor_count"] > MAX_NEIGHBOR_COUNT:
                 yield f"stability: {record}"
@@ -185,6 +233,14 @@ def print_report(history: list[Record]) -> int:
     writes = [record for record in history if record["type"] in ("write", "append", "upload")]
     copy_counts = Counter(record["copy_count"] for record in writes if "copy_count" in record)
     print("uploads by their lowest copy count at the acknowledgement:", dict(copy_counts))
+    counts_on_tier = Counter(it["always_on_count"] for it in writes if "always_on_count" in it)
+    print("uploads by their lowest count of always-on copies:", dict(counts_on_tier))
+    samples = Counter(record["copy_count"] for record in history if record["type"] == "sample")
+    print("samples of the disks by their lowest copy count:", dict(samples))
+    features = Counter[str]()
+    for record in history:
+        features.update(record["counts"] if record["type"] == "features" else {})
+    print("features:", dict(features))
     print("operations:", sum(outcomes.total() for outcomes in counts.values()))
     print("acknowledged mutations:", sum(write["outcome"] == "ok" for write in writes))
     print("faults:", len(faults), dict(Counter(fault["kind"] for fault in faults)))

@@ -6,6 +6,7 @@ import json
 import os
 import re
 import subprocess
+import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -120,7 +121,7 @@ def read_range(cluster: Cluster, interface: str, path: str, offset: int, length:
 
 
 def record_request(cluster: Cluster, record: Record, request: Callable[[], Record | None]) -> str:
-    """Run `request`, append it to this process's history, and return its outcome."""
+    """Run `request`, append it to this thread's history, and return its outcome."""
     record = record | {"start": time.monotonic(), "outcome": "ok"}
     try:
         record |= request() or {}
@@ -142,7 +143,7 @@ def get_outcome(cluster: Cluster, request: Callable[[], object]) -> str:
 
 
 def append_record(cluster: Cluster, record: Record) -> None:
-    with (cluster.directory / f"history-{os.getpid()}.jsonl").open("a") as file:
+    with (cluster.directory / f"history-{threading.get_native_id()}.jsonl").open("a") as file:
         print(json.dumps(record), file=file)
 
 

@@ -57,15 +57,21 @@ class Cluster:
     # The options of each peer that is started from now on.
     peer_options: list[str] = field(default_factory=list)
 
+    def list_peer_seeds(self) -> list[int]:
+        return list(range(PEER_SEED_COUNT))
+
     def build_environment(self, credential: str = "admin") -> dict[str, str]:
-        seed_count = PEER_SEED_COUNT if credential == "peer" else self.peer_count
+        seeds = self.list_peer_seeds() if credential == "peer" else range(self.peer_count)
         return S3_KEYS | {
             "PATH": os.environ["PATH"],
             "HOME": str(self.directory),
             "HERONFS_CACHE_DIR": str(self.directory),
             "HERONFS_CREDENTIAL": str(self.directory / f"{credential}.pem"),
-            "HERONFS_SEEDS": ",".join(map(get_peer_address, range(seed_count))),
+            "HERONFS_SEEDS": ",".join(map(get_peer_address, seeds)),
         }
+
+    def build_peer_environment(self, index: int) -> dict[str, str]:
+        return self.build_environment("peer")
 
     def build_command(self, peer_index: int | None) -> list[str]:
         """Return the start of the command line of a peer, or with `None` that of a client."""
@@ -108,7 +114,9 @@ class Cluster:
         with (self.directory / f"{name}.log").open("ab") as log:
             return subprocess.Popen(
                 [*self.build_command(peer_index), *map(str, arguments)],
-                env=self.build_environment(credential),
+                env=self.build_environment(credential)
+                if peer_index is None
+                else self.build_peer_environment(peer_index),
                 stdout=subprocess.PIPE if has_pipe else log,
                 stderr=log,
                 group=group_id,
@@ -117,12 +125,22 @@ class Cluster:
     def get_data_directory(self, index: int) -> Path:
         return self.directory / f"peers/{index}/data"
 
+    def list_storage_directories(self, index: int) -> list[Path]:
+        """Return the directories of a peer that have a `chunks` directory, one on each disk."""
+        return [self.get_data_directory(index)]
+
+    def list_always_on_indexes(self) -> set[int]:
+        """Return the peers on which a new upload must have most of its copies."""
+        return set()
+
+    def list_peer_options(self, index: int) -> list[str]:
+        return self.peer_options
+
     def start_peer(self, index: int) -> None:
         self.peers[index] = self.start_process(
             f"peer-{index}",
             *("peer", "--data-dir", self.get_data_directory(index)),
-            *("--listen", get_peer_address(index), *self.peer_options),
-            credential="peer",
+            *("--listen", get_peer_address(index), *self.list_peer_options(index)),
             group_id=FIRST_GROUP_ID + index,
             peer_index=index,
         )
@@ -154,10 +172,12 @@ class Cluster:
         self.daemons["s3"] = self.start_process("s3", *arguments, credential=credential)
 
     def list_stored_chunks(self, indexes: Iterable[int]) -> list[str]:
-        """Return `<blob id>/<chunk index>` once for each intact copy."""
-        directories = map(self.get_data_directory, indexes)
-        outputs = (self.run_command("inspect", path, "--verify").stdout for path in directories)
-        return [line for output in outputs for line in output.decode().split()]
+        """Return `<blob id>/<chunk index>` once for each peer that has an intact copy."""
+        chunks: list[str] = []
+        for paths in map(self.list_storage_directories, indexes):
+            outputs = (self.run_command("inspect", path, "--verify").stdout for path in paths)
+            chunks += {line for output in outputs for line in output.decode().split()}
+        return chunks
 
 
 @contextmanager

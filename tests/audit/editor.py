@@ -4,6 +4,7 @@ import os
 import random
 import time
 from collections.abc import Callable
+from multiprocessing.synchronize import Event
 from pathlib import Path
 
 from audit.clients import (
@@ -175,10 +176,10 @@ class Editor:
             return self.mutate(kind, mount, changes, lambda: os.truncate(local, length))
         return self.edit_file(kind, mount, path, other)
 
-    def run_directory(self, deadline: float) -> None:
+    def run_directory(self, stop: Event) -> None:
         """Leave one file, so that the blobs of the files that it shares with are reclaimed."""
         for _ in range(MUTATIONS_PER_DIRECTORY):
-            if time.monotonic() > deadline or not self.run_mutation():
+            if stop.is_set() or not self.run_mutation():
                 return
             interface = self.generator.choice(["cli", "s3", *WRITER_MOUNTS])
             record_read(self.cluster, interface, self.generator.choice(list(self.contents)))

@@ -100,7 +100,8 @@ def select_targets(cluster: Cluster, generator: random.Random, count: int) -> li
 
 
 def corrupt_chunks(cluster: Cluster, index: int) -> None:
-    for path in list((cluster.get_data_directory(index) / "chunks").iterdir())[::2]:
+    directories = cluster.list_storage_directories(index)
+    for path in [path for it in directories for path in it.glob("chunks/*[0-9]")][::2]:
         # The peer can reclaim the chunk at any time.
         with suppress(FileNotFoundError, IndexError), path.open("r+b") as file:
             offset = random.randrange(max(1, int(path.suffix[1:])))
@@ -167,7 +168,8 @@ def restart_peers(cluster: Cluster, kind: str, targets: list[int], duration_s: f
         cluster.peers[index].wait()
         if kind == "wipe":
             directory.with_name("backup").mkdir()
-            shutil.copy2(directory / "identity", directory.with_name("backup"))
+            for path in [directory / "identity", *directory.glob("machine.pem")]:
+                shutil.copy2(path, directory.with_name("backup"))
         if kind in ("wipe", "rollback"):
             shutil.rmtree(directory)
             directory.with_name("backup").rename(directory)
@@ -184,6 +186,7 @@ def wait_for_recovery(cluster: Cluster) -> Record:
     processes = {**{str(index): peer for index, peer in cluster.peers.items()}, **cluster.daemons}
     return {
         "repair_s": time.monotonic() - start if has_recovered else None,
+        "repaired_at": time.monotonic(),
         "exited": {
             name: code
             for name, process in processes.items()

@@ -6,13 +6,16 @@ At most two peers fail at a time, except in the power cut of every host, so no r
 import fcntl
 import os
 import random
+import shutil
 import signal
 import struct
+import subprocess
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from functools import partial
+from pathlib import Path
 
 from audit.clients import open_descriptor
 from audit.cluster import FIRST_GROUP_ID, PEER_PORT, Record, get_peer_ip
@@ -22,46 +25,56 @@ from audit.hosts import CLIENT_HOST_COUNT, HostCluster, run_tool
 EXT4_IOC_SHUTDOWN = 0x8004587D
 EXT4_GOING_FLAGS_NOLOGFLUSH = 2
 SLOW_DISK_IOPS = 20
+SLOW_LINK_MBIT = 5
 MAX_START_DELAY_S = 4
 # The longer ones exceed a lease, and the longest exceeds a client's timeout.
 DURATIONS_S = [2, 5, 12, 12, 35]
 
 
-def shut_down_disk(cluster: HostCluster, index: int) -> None:
+def shut_down_disk(mount_point: Path) -> None:
     """Discard what is not on the disk yet, and make all further I/O fail."""
-    with open_descriptor(cluster.get_disk_directory(index), os.O_RDONLY) as descriptor:
+    with open_descriptor(mount_point, os.O_RDONLY) as descriptor:
         fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
 
 
+def select_disk(cluster: HostCluster, index: int) -> int:
+    return random.randrange(len(cluster.list_disk_sizes(index)))
+
+
 @contextmanager
-def fail_disk(cluster: HostCluster, index: int) -> Iterator[None]:
-    shut_down_disk(cluster, index)
+def fail_disks(cluster: HostCluster, index: int, disk_indexes: Sequence[int]) -> Iterator[None]:
+    for disk_index in disk_indexes:
+        shut_down_disk(cluster.get_disk_directory(index, disk_index))
     yield
     cluster.stop_peer(index)
-    run_tool("umount", "--lazy", cluster.get_disk_directory(index))
-    cluster.mount_disk(index)
+    for disk_index in disk_indexes:
+        cluster.unmount_disk(index, disk_index)
+        cluster.mount_disk(index, disk_index)
     cluster.start_peer(index)
 
 
-@contextmanager
-def cut_power(cluster: HostCluster, index: int) -> Iterator[None]:
+def fail_disk(cluster: HostCluster, index: int) -> AbstractContextManager[None]:
+    return fail_disks(cluster, index, [select_disk(cluster, index)])
+
+
+def cut_power(cluster: HostCluster, index: int) -> AbstractContextManager[None]:
     cluster.peers[index].send_signal(signal.SIGSTOP)
-    with fail_disk(cluster, index):
-        yield
+    return fail_disks(cluster, index, range(len(cluster.list_disk_sizes(index))))
 
 
 @contextmanager
 def freeze_disk(cluster: HostCluster, index: int) -> Iterator[None]:
-    run_tool("fsfreeze", "--freeze", cluster.get_disk_directory(index))
+    mount_point = cluster.get_disk_directory(index, select_disk(cluster, index))
+    run_tool("fsfreeze", "--freeze", mount_point)
     try:
         yield
     finally:
-        run_tool("fsfreeze", "--unfreeze", cluster.get_disk_directory(index))
+        run_tool("fsfreeze", "--unfreeze", mount_point)
 
 
 @contextmanager
 def fill_disk(cluster: HostCluster, index: int) -> Iterator[None]:
-    path = cluster.get_disk_directory(index) / "filler"
+    path = cluster.get_disk_directory(index, select_disk(cluster, index)) / "filler"
     with path.open("wb") as file, suppress(OSError):
         os.posix_fallocate(file.fileno(), 0, 1 << 40)
     yield
@@ -125,6 +138,59 @@ def corrupt_cache(cluster: HostCluster, index: int) -> Iterator[None]:
     yield
 
 
+@contextmanager
+def throttle_link(cluster: HostCluster, index: int) -> Iterator[None]:
+    cluster.limit_link(index, SLOW_LINK_MBIT)
+    yield
+    cluster.limit_link(index, cluster.get_link_mbit(index))
+
+
+def select_further_disk(cluster: HostCluster, index: int) -> int:
+    return random.randrange(1, len(cluster.list_disk_sizes(index)))
+
+
+@contextmanager
+def protect_disk(cluster: HostCluster, index: int) -> Iterator[None]:
+    """Refuse the creation and removal of files, as a read-only file system does."""
+    directory = cluster.list_storage_directories(index)[select_disk(cluster, index)]
+    run_tool("chattr", "+i", directory, directory / "chunks")
+    yield
+    run_tool("chattr", "-i", directory, directory / "chunks")
+
+
+@contextmanager
+def detach_disk(is_replaced: bool, cluster: HostCluster, index: int) -> Iterator[None]:
+    """Start the peer without a disk, and then with that disk or an empty one."""
+    disk_index = select_further_disk(cluster, index)
+    cluster.stop_peer(index)
+    cluster.unmount_disk(index, disk_index)
+    cluster.start_peer(index)
+    yield
+    cluster.stop_peer(index)
+    if is_replaced:
+        cluster.format_disk(index, disk_index)
+    cluster.mount_disk(index, disk_index)
+    cluster.list_storage_directories(index)[disk_index].mkdir(exist_ok=True)
+    cluster.start_peer(index)
+
+
+@contextmanager
+def restore_disk(cluster: HostCluster, index: int) -> Iterator[None]:
+    """Return one disk to an earlier state, while the peer's others keep their later ones."""
+    directory = cluster.list_storage_directories(index)[select_further_disk(cluster, index)]
+    backup = directory.with_name("backup")
+    cluster.peers[index].send_signal(signal.SIGSTOP)
+    # A system call of the peer can still remove a file.
+    subprocess.run(["cp", "-a", directory, backup])
+    cluster.peers[index].send_signal(signal.SIGCONT)
+    yield
+    cluster.stop_peer(index)
+    shutil.rmtree(directory)
+    backup.rename(directory)
+    run_tool("sync", "--file-system", directory)
+    cluster.start_peer(index)
+
+
 HOST_FAULTS: dict[str, Callable[[HostCluster, int], AbstractContextManager[None]]] = {
     "failed_disk": fail_disk,
     "power_cut": cut_power,
@@ -136,12 +202,18 @@ HOST_FAULTS: dict[str, Callable[[HostCluster, int], AbstractContextManager[None]
     "upgrade": upgrade_peer,
     "slow_disk": throttle_disk,
     "corrupt_cache": corrupt_cache,
+    "slow_link": throttle_link,
+    "read_only_disk": protect_disk,
+    "missing_disk": partial(detach_disk, False),
+    "replaced_disk": partial(detach_disk, True),
+    "restored_disk": restore_disk,
 }
 # These are no failure of a peer, so each round has them in addition to its two failures.
 DEGRADATION_KINDS = ["slow_disk", "corrupt_cache"]
 FAILURE_KINDS = [
     *("kill", "pause", "wipe", "rollback", "corrupt"),
-    *(kind for kind in HOST_FAULTS if kind not in DEGRADATION_KINDS),
+    *("failed_disk", "power_cut", "frozen_disk", "full_disk"),
+    *("no_inbound", "no_outbound", "one_way", "upgrade"),
 ]
 
 
@@ -161,20 +233,26 @@ def run_host_fault(
     return record | {"start": start, "end": time.monotonic()}
 
 
-def run_round(cluster: HostCluster, generator: random.Random, kinds: list[str]) -> list[Record]:
-    """Each fault has its own host. The second failure and the corrupt cache have clients too."""
-    client_hosts = generator.sample(range(CLIENT_HOST_COUNT), 2)
-    others = [it for it in select_targets(cluster, generator, 4) if it not in client_hosts]
-    targets = [others[0], client_hosts[0], others[1], client_hosts[1]]
+def run_concurrent_faults(
+    cluster: HostCluster, generator: random.Random, kinds: list[str], targets: list[int]
+) -> list[Record]:
     with ThreadPoolExecutor() as pool:
         faults = [
             pool.submit(
                 *(run_host_fault, cluster, kind, [index]),
                 *(generator.uniform(0, MAX_START_DELAY_S), generator.choice(DURATIONS_S)),
             )
-            for kind, index in zip([*kinds, *DEGRADATION_KINDS], targets, strict=True)
+            for kind, index in zip(kinds, targets, strict=True)
         ]
     return [fault.result() for fault in faults]
+
+
+def run_round(cluster: HostCluster, generator: random.Random, kinds: list[str]) -> list[Record]:
+    """Each fault has its own host. The second failure and the corrupt cache have clients too."""
+    client_hosts = generator.sample(range(CLIENT_HOST_COUNT), 2)
+    others = [it for it in select_targets(cluster, generator, 4) if it not in client_hosts]
+    targets = [others[0], client_hosts[0], others[1], client_hosts[1]]
+    return run_concurrent_faults(cluster, generator, [*kinds, *DEGRADATION_KINDS], targets)
 
 
 def generate_host_faults(cluster: HostCluster, generator: random.Random) -> Iterator[list[Record]]:

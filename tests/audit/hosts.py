@@ -14,8 +14,12 @@ from pathlib import Path
 from audit.cluster import Cluster, get_peer_ip, run_cluster, wait_until
 
 CLIENT_HOST_COUNT = 4
+# The rates of a cluster that limits its links.
+CLIENT_LINK_MBIT = 1000
+HOLDER_LINK_MBIT = 100
 BRIDGE_IP = "10.74.0.254"
 DISK_BYTES = 4 << 30
+INODE_COUNT = 1 << 18
 # Small enough for evictions.
 CACHE_SIZE = "128MiB"
 BLKIO_ROOT = Path("/sys/fs/cgroup/blkio")
@@ -35,11 +39,32 @@ class HostCluster(Cluster):
     # It contains every peer, and has a limit for each slow disk.
     cgroup: Path = field(default_factory=lambda: BLKIO_ROOT / f"heronfs-audit-{os.getpid()}")
 
-    def get_disk_directory(self, index: int) -> Path:
+    def list_disk_sizes(self, index: int) -> list[int]:
+        return [DISK_BYTES]
+
+    def get_disk_directory(self, index: int, disk_index: int = 0) -> Path:
+        """Return the mount point of a disk. The first one has the data directory."""
+        if disk_index:
+            return self.directory / f"disks/{index}-{disk_index}"
         return self.get_data_directory(index).parent
+
+    def get_disk_image(self, index: int, disk_index: int) -> Path:
+        return self.directory / f"disk-{index}-{disk_index}"
+
+    def list_storage_directories(self, index: int) -> list[Path]:
+        disk_indexes = range(len(self.list_disk_sizes(index)))
+        return [self.get_disk_directory(index, it) / "data" for it in disk_indexes]
 
     def build_host_prefix(self, index: int) -> list[str]:
         return ["nsenter", f"--net={self.directory}/network-{index}"]
+
+    def get_link_mbit(self, index: int) -> int:
+        return CLIENT_LINK_MBIT if index < CLIENT_HOST_COUNT else HOLDER_LINK_MBIT
+
+    def limit_link(self, index: int, rate_mbit: int) -> None:
+        queue = ("root", "tbf", "rate", f"{rate_mbit}mbit", "burst", "128kb", "latency", "20ms")
+        run_tool("tc", "qdisc", "replace", "dev", f"host{index}", *queue)
+        run_tool(*self.build_host_prefix(index), "tc", "qdisc", "replace", "dev", "eth0", *queue)
 
     def build_command(self, peer_index: int | None) -> list[str]:
         host = self.client_host if peer_index is None else peer_index
@@ -57,18 +82,33 @@ class HostCluster(Cluster):
         super().start_peer(index)
         (self.cgroup / "cgroup.procs").write_text(str(self.peers[index].pid))
 
-    def mount_disk(self, index: int) -> None:
-        image = self.directory / f"disk-{index}"
-        run_tool("mount", "-o", "loop,discard", image, self.get_disk_directory(index))
+    def format_disk(self, index: int, disk_index: int) -> None:
+        image = self.get_disk_image(index, disk_index)
+        image.unlink(missing_ok=True)
+        run_tool("truncate", "--size", self.list_disk_sizes(index)[disk_index], image)
+        run_tool("mkfs.ext4", "-q", "-J", "size=16", "-N", INODE_COUNT, image)
+
+    def mount_disk(self, index: int, disk_index: int) -> None:
+        image = self.get_disk_image(index, disk_index)
+        run_tool("mount", "-o", "loop,discard", image, self.get_disk_directory(index, disk_index))
+
+    def unmount_disk(self, index: int, disk_index: int) -> None:
+        """A client that counts copies can be listing it. A lazy unmount would keep it failed."""
+        command = ["umount", str(self.get_disk_directory(index, disk_index))]
+        is_unmounted = wait_until(
+            lambda: subprocess.run(command, capture_output=True).returncode == 0, 30
+        )
+        assert is_unmounted, f"{command} keeps failing"
 
     def create_host(self, index: int, cleanup: ExitStack) -> None:
-        image, network = self.directory / f"disk-{index}", self.directory / f"network-{index}"
-        self.get_disk_directory(index).mkdir(parents=True)
-        run_tool("truncate", "--size", DISK_BYTES, image)
-        cleanup.callback(image.unlink)
-        run_tool("mkfs.ext4", "-q", "-J", "size=16", image)
-        self.mount_disk(index)
-        cleanup.callback(run_tool, "umount", "--lazy", self.get_disk_directory(index))
+        for disk_index in range(len(self.list_disk_sizes(index))):
+            mount_point = self.get_disk_directory(index, disk_index)
+            mount_point.mkdir(parents=True)
+            self.format_disk(index, disk_index)
+            cleanup.callback(self.get_disk_image(index, disk_index).unlink)
+            self.mount_disk(index, disk_index)
+            cleanup.callback(run_tool, "umount", "--lazy", mount_point)
+        network = self.directory / f"network-{index}"
         network.touch()
         link = ("link", "add", "eth0", "type", "veth", "peer", f"host{index}", "netns", os.getpid())
         run_tool("unshare", f"--net={network}", "ip", *link)
@@ -79,10 +119,7 @@ class HostCluster(Cluster):
 
 
 @contextmanager
-def start_hosts(
-    program: Path, directory: Path, peer_count: int, chunk_bytes: int
-) -> Iterator[HostCluster]:
-    cluster = HostCluster(program, directory, peer_count, chunk_bytes)
+def run_hosts(cluster: HostCluster) -> Iterator[None]:
     cluster.peer_options = ["--cache-size", CACHE_SIZE]
     with ExitStack() as cleanup:
         cluster.cgroup.mkdir()
@@ -91,7 +128,16 @@ def start_hosts(
         run_tool("ip", "link", "add", "campus", "up", "type", "bridge")
         cleanup.callback(run_tool, "ip", "link", "delete", "campus")
         run_tool("ip", "address", "add", f"{BRIDGE_IP}/24", "dev", "campus")
-        for index in range(peer_count):
+        for index in range(cluster.peer_count):
             cluster.create_host(index, cleanup)
         with run_cluster(cluster):
-            yield cluster
+            yield
+
+
+@contextmanager
+def start_hosts(
+    program: Path, directory: Path, peer_count: int, chunk_bytes: int
+) -> Iterator[HostCluster]:
+    cluster = HostCluster(program, directory, peer_count, chunk_bytes)
+    with run_hosts(cluster):
+        yield cluster

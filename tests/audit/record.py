@@ -6,7 +6,11 @@ import random
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from functools import partial
+from multiprocessing.synchronize import Event
+from typing import Any
 
 from audit import workloads
 from audit.check import ALLOWED_COPY_COUNTS, build_versions, load_history
@@ -20,8 +24,11 @@ LARGE_FILE_BYTES = 48 << 20
 EDITOR_COUNT = 3
 UPLOADER_COUNT = 2
 LARGE_READER_COUNT = 8
+FINAL_READER_COUNT = 4
 CONVERGENCE_TIMEOUT_S = 900
 STABLE_PERIOD_S = 30
+# It gets the cluster, its own generator and the event that stops it.
+Client = Callable[[Any, random.Random, Event], None]
 
 
 def create_large_file(cluster: Cluster, generator: random.Random) -> bytes:
@@ -45,9 +52,17 @@ def read_log(cluster: Cluster, path: str) -> Record:
     return {"ids": [i if workloads.build_log_record(i) == data else "corrupt" for i, data in pairs]}
 
 
+def list_files(cluster: Cluster, directory: str) -> list[Record]:
+    """Return the current files below `directory`, and those of its snapshots."""
+    snapshots = cluster.query_records("snapshot", "list", "-r", directory)
+    roots = [directory, *(snapshot["path"] for snapshot in snapshots)]
+    with ThreadPoolExecutor() as pool:
+        listings = pool.map(partial(cluster.query_records, "ls", "-R"), roots)
+    return [entry for listing in listings for entry in listing if entry.get("blobs")]
+
+
 def list_live_blobs(cluster: Cluster) -> set[str]:
-    entries = cluster.query_records("ls", "-R", "/data")
-    return {blob for entry in entries for blob in entry.get("blobs") or []}
+    return {blob for entry in list_files(cluster, "/data") for blob in entry["blobs"]}
 
 
 def count_copies(cluster: Cluster) -> Record:
@@ -97,12 +112,61 @@ def record_final_state(cluster: Cluster) -> None:
     )
     record_stability(cluster)
     history = load_history(cluster.directory)
-    for path in build_versions(history):
-        record_read(cluster, "cli", path)
+    with ThreadPoolExecutor(FINAL_READER_COUNT) as pool:
+        list(pool.map(partial(record_read, cluster, "cli"), build_versions(history)))
     for path in {record["path"] for record in history if record["type"] == "append"}:
         record = {"type": "log", "kind": "log", "interface": "cli", "path": path}
         record_request(cluster, record, partial(read_log, cluster, path))
     append_record(cluster, count_copies(cluster))
+    for log in cluster.directory.glob("*.log"):
+        assert b"panicked" not in log.read_bytes(), f"{log} reports a panic"
+
+
+def start_front_ends(cluster: Cluster) -> None:
+    cluster.run_checked("volume", "retention", "data", "0s")
+    cluster.start_s3()
+    for mount in WRITER_MOUNTS:
+        cluster.start_mount(mount)
+    cluster.start_mount(READER_MOUNT, group_id=READER_MOUNT_GROUP_ID)
+
+
+def list_clients(large_content: bytes, large_reader_count: int) -> list[Client]:
+    return [
+        *(partial(workloads.run_editor, index=index) for index in range(EDITOR_COUNT)),
+        *(partial(run_uploader, index=index) for index in range(UPLOADER_COUNT)),
+        *(partial(workloads.run_appender, mount=mount) for mount in WRITER_MOUNTS),
+        *[partial(workloads.run_large_reader, expected=large_content)] * large_reader_count,
+        *[workloads.run_reader] * 2,
+        workloads.run_attribute_reader,
+        workloads.run_descriptor_reader,
+    ]
+
+
+@contextmanager
+def run_clients(cluster: Cluster, seed: int, clients: list[Client]) -> Iterator[None]:
+    context = multiprocessing.get_context("fork")
+    stop = context.Event()
+    processes = [
+        context.Process(
+            target=client, args=(cluster, random.Random(f"{seed}/{index}"), stop), daemon=True
+        )
+        for index, client in enumerate(clients)
+    ]
+    for process in processes:
+        process.start()
+    try:
+        yield
+    finally:
+        stop.set()
+    for process in processes:
+        process.join()
+        assert process.exitcode == 0, f"a client process exited with {process.exitcode}"
+
+
+def record_faults(cluster: Cluster, faults: list[Record]) -> None:
+    for fault in faults:
+        print("{start:.1f} to {end:.1f}: {kind} of {targets}".format(**fault), flush=True)
+        append_record(cluster, fault)
 
 
 def record_history(
@@ -113,39 +177,11 @@ def record_history(
 ) -> None:
     """Each step of `generate_faults` injects faults, undoes them and waits for the repair."""
     generator = random.Random(seed)
-    cluster.run_checked("volume", "retention", "data", "0s")
-    cluster.start_s3()
-    for mount in WRITER_MOUNTS:
-        cluster.start_mount(mount)
-    cluster.start_mount(READER_MOUNT, group_id=READER_MOUNT_GROUP_ID)
-    large_content = create_large_file(cluster, generator)
-    clients: list[Callable[[Cluster, random.Random, float], None]] = [
-        *(partial(workloads.run_editor, index=index) for index in range(EDITOR_COUNT)),
-        *(partial(run_uploader, index=index) for index in range(UPLOADER_COUNT)),
-        *(partial(workloads.run_appender, mount=mount) for mount in WRITER_MOUNTS),
-        *[partial(workloads.run_large_reader, expected=large_content)] * LARGE_READER_COUNT,
-        *[workloads.run_reader] * 2,
-        workloads.run_attribute_reader,
-        workloads.run_descriptor_reader,
-    ]
-    deadline, context = time.monotonic() + duration_s, multiprocessing.get_context("fork")
-    processes = [
-        context.Process(
-            target=client, args=(cluster, random.Random(f"{seed}/{index}"), deadline), daemon=True
-        )
-        for index, client in enumerate(clients)
-    ]
-    for process in processes:
-        process.start()
-    rounds = generate_faults(generator)
-    while time.monotonic() < deadline:
-        time.sleep(generator.uniform(0, 2))
-        for fault in next(rounds):
-            print(fault, flush=True)
-            append_record(cluster, fault)
-    for process in processes:
-        process.join()
-        assert process.exitcode == 0, f"a client process exited with {process.exitcode}"
+    start_front_ends(cluster)
+    clients = list_clients(create_large_file(cluster, generator), LARGE_READER_COUNT)
+    deadline, rounds = time.monotonic() + duration_s, generate_faults(generator)
+    with run_clients(cluster, seed, clients):
+        while time.monotonic() < deadline:
+            time.sleep(generator.uniform(0, 2))
+            record_faults(cluster, next(rounds))
     record_final_state(cluster)
-    for path in cluster.directory.glob("*.log"):
-        assert b"panicked" not in path.read_bytes(), f"{path} reports a panic"

@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import os
 import random
 import subprocess
 import time
@@ -9,6 +10,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from functools import partial
+from multiprocessing.synchronize import Event
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -34,29 +36,39 @@ MAX_STREAM_BYTES = 24 << 20
 PIECE_DELAYS_S = (0, 0.3)
 # Over one batch of the index.
 TREE_FILE_COUNT = 300
+# The peers that have the file of each `<blob id>.<chunk index>`.
+Holders = dict[str, set[int]]
 
 
-def find_holders(cluster: Cluster, indexes: Iterable[int]) -> dict[str, set[int]]:
-    """Map `<blob id>.<chunk index>` to the peers that have its file. Faster than `inspect`."""
+def list_chunk_names(storage_directory: Path) -> list[str]:
+    """Return `<blob id>.<chunk index>` for each chunk file. Faster than `inspect`."""
+    try:
+        names = [name.rpartition(".") for name in os.listdir(storage_directory / "chunks")]
+    except OSError:
+        # A fault can remove the directory, or fail its disk, at any time.
+        return []
+    return [name for name, _, length in names if length.isdigit()]
+
+
+def find_holders(cluster: Cluster, indexes: Iterable[int]) -> Holders:
     holders = defaultdict(set)
     for index in indexes:
-        # A fault can remove the directory, or fail its disk, at any time.
-        with suppress(OSError):
-            for path in (cluster.get_data_directory(index) / "chunks").iterdir():
-                if path.suffix != ".partial":
-                    holders[path.stem].add(index)
+        for directory in cluster.list_storage_directories(index):
+            for name in list_chunk_names(directory):
+                holders[name].add(index)
     return holders
 
 
-def count_fewest_copies(
-    cluster: Cluster, holders: dict[str, set[int]], entries: list[Record]
-) -> int:
-    """Return the lowest copy count among the chunks of `entries`, which have one blob each."""
-    return min(
-        len(holders.get(f"{entry['blobs'][0]}.{index}", ()))
-        for entry in entries
-        for index in range(-(-entry["size"] // cluster.chunk_bytes))
-    )
+def list_file_chunks(cluster: Cluster, entry: Record) -> list[str]:
+    """`entry` has one blob, unless it is empty."""
+    chunk_count = -(-entry["size"] // cluster.chunk_bytes)
+    return [f"{entry['blobs'][0]}.{index}" for index in range(chunk_count)]
+
+
+def count_fewest_copies(cluster: Cluster, holders: Holders, entries: list[Record]) -> int:
+    """Return the lowest copy count among the chunks of `entries`."""
+    chunks = (chunk for entry in entries for chunk in list_file_chunks(cluster, entry))
+    return min(len(holders.get(chunk, ())) for chunk in chunks)
 
 
 def presign_upload(path: str) -> str:
@@ -96,15 +108,21 @@ def generate_pieces(content: bytes, delay_s: float) -> Iterator[bytes]:
         yield content[offset : offset + PIECE_BYTES]
 
 
-def count_acknowledged_copies(cluster: Cluster, directory: str) -> Record:
+def count_acknowledged_copies(cluster: Cluster, directory: str, always_on: set[int]) -> Record:
     holders = find_holders(cluster, range(cluster.peer_count))
     lines = send_command(cluster, "ls", directory, "--json", "--timeout=120s").splitlines()
-    return {"copy_count": count_fewest_copies(cluster, holders, list(map(json.loads, lines)))}
+    entries = list(map(json.loads, lines))
+    counts = {"copy_count": count_fewest_copies(cluster, holders, entries)}
+    if always_on:
+        holders = {chunk: indexes & always_on for chunk, indexes in holders.items()}
+        counts["always_on_count"] = count_fewest_copies(cluster, holders, entries)
+    return counts
 
 
 def write_files(
     cluster: Cluster, interface: str, directory: str, files: dict[str, bytes], delay_s: float
 ) -> Record:
+    always_on = cluster.list_always_on_indexes()
     if len(files) == 1:
         ((name, content),) = files.items()
         send_command(cluster, "mkdir", directory)
@@ -115,7 +133,7 @@ def write_files(
             for name, content in files.items():
                 Path(source, name).write_bytes(content)
             send_command(cluster, "put", "-r", source, directory)
-    return count_acknowledged_copies(cluster, directory)
+    return count_acknowledged_copies(cluster, directory, always_on)
 
 
 def compare_files(cluster: Cluster, directory: str, expected: dict[str, bytes]) -> None:
@@ -125,10 +143,10 @@ def compare_files(cluster: Cluster, directory: str, expected: dict[str, bytes]) 
             raise RequestError("invalid", f"{directory} differs from its acknowledged files")
 
 
-def run_uploader(cluster: Cluster, generator: random.Random, deadline: float, index: int) -> None:
+def run_uploader(cluster: Cluster, generator: random.Random, stop: Event, index: int) -> None:
     """Upload a long file or a tree, count its copies, download it and remove it."""
     for number in itertools.count():
-        if time.monotonic() > deadline:
+        if stop.is_set():
             return
         directory = f"/data/upload-{index}-{number}"
         interface, kind = generator.choice(["cli", "s3", *WRITER_MOUNTS]), "put_stream"

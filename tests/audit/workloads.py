@@ -8,6 +8,7 @@ import time
 from collections.abc import Iterator
 from contextlib import suppress
 from functools import partial
+from multiprocessing.synchronize import Event
 
 from audit.clients import (
     EXIT_OUTCOMES,
@@ -30,19 +31,19 @@ LOG_PERIOD_S = 15
 DESCRIPTOR_LIFETIME_S = 25
 
 
-def run_editor(cluster: Cluster, generator: random.Random, deadline: float, index: int) -> None:
+def run_editor(cluster: Cluster, generator: random.Random, stop: Event, index: int) -> None:
     for number in itertools.count():
-        if time.monotonic() > deadline:
+        if stop.is_set():
             return
         directory = f"/data/{index}-{number}"
         if cluster.run_command("mkdir", directory).returncode == 0:
             (cluster.directory / f"directory-{index}").write_text(directory)
-            Editor(cluster, generator, directory).run_directory(deadline)
+            Editor(cluster, generator, directory).run_directory(stop)
 
 
-def generate_paths(cluster: Cluster, generator: random.Random, deadline: float) -> Iterator[str]:
+def generate_paths(cluster: Cluster, generator: random.Random, stop: Event) -> Iterator[str]:
     """Yield files in the directories that editors are changing."""
-    while time.monotonic() < deadline:
+    while not stop.is_set():
         time.sleep(0.03)
         directories = [path.read_text() for path in cluster.directory.glob("directory-*")]
         if directories and (directory := generator.choice(directories)):
@@ -56,29 +57,29 @@ def get_size(cluster: Cluster, path: str, is_listing: bool) -> Record:
     return {} if is_listing else {"size": os.stat(local).st_size}
 
 
-def run_reader(cluster: Cluster, generator: random.Random, deadline: float) -> None:
-    for path in generate_paths(cluster, generator, deadline):
+def run_reader(cluster: Cluster, generator: random.Random, stop: Event) -> None:
+    for path in generate_paths(cluster, generator, stop):
         interface = generator.choice(["cli", "s3", READER_MOUNT])
         record_read(cluster, interface, path, generator.randrange(len(RANGES)))
 
 
-def run_attribute_reader(cluster: Cluster, generator: random.Random, deadline: float) -> None:
+def run_attribute_reader(cluster: Cluster, generator: random.Random, stop: Event) -> None:
     """Repeat `stat` within the kernel's attribute timeout. A listing permits a stale `stat`."""
-    for path in generate_paths(cluster, generator, deadline):
+    for path in generate_paths(cluster, generator, stop):
         for kind in ["stat"] * 4 + ["list"] * (generator.random() < 0.05):
             record = {"type": "read", "kind": kind, "interface": READER_MOUNT, "path": path}
             record_request(cluster, record, partial(get_size, cluster, path, kind == "list"))
             time.sleep(0.01)
 
 
-def run_descriptor_reader(cluster: Cluster, generator: random.Random, deadline: float) -> None:
+def run_descriptor_reader(cluster: Cluster, generator: random.Random, stop: Event) -> None:
     """Keep descriptors open while their versions are replaced, and read them repeatedly."""
     descriptors: list[tuple[float, str, int]] = []
 
     def read_digest(descriptor: int) -> Record:
         return {"digest": compute_digest(read_descriptor(descriptor, *RANGES[2]))}
 
-    for path in generate_paths(cluster, generator, deadline):
+    for path in generate_paths(cluster, generator, stop):
         time.sleep(0.3)
         with suppress(OSError):
             local = f"{cluster.directory / READER_MOUNT}{path}"
@@ -95,7 +96,7 @@ def build_log_record(record_id: str) -> bytes:
     return record_id.encode().ljust(32) + random.Random(record_id).randbytes(APPEND_BYTES - 32)
 
 
-def run_appender(cluster: Cluster, generator: random.Random, deadline: float, mount: str) -> None:
+def run_appender(cluster: Cluster, generator: random.Random, stop: Event, mount: str) -> None:
     """Append to the log that the other mount appends to at the same time."""
 
     def append_to_log(path: str, record_id: str) -> None:
@@ -103,7 +104,7 @@ def run_appender(cluster: Cluster, generator: random.Random, deadline: float, mo
             os.write(descriptor, build_log_record(record_id))
 
     for number in itertools.count():
-        if time.monotonic() > deadline:
+        if stop.is_set():
             return
         path, record_id = f"/data/logs/{time.monotonic() // LOG_PERIOD_S:.0f}", f"{mount}-{number}"
         if cluster.run_command("put", "-", path, "--if-absent").returncode in (0, 7):
@@ -115,7 +116,7 @@ def run_appender(cluster: Cluster, generator: random.Random, deadline: float, mo
 
 
 def run_large_reader(
-    cluster: Cluster, generator: random.Random, deadline: float, expected: bytes
+    cluster: Cluster, generator: random.Random, stop: Event, expected: bytes
 ) -> None:
     """Stream the large file, sharing its blocks. Some readers are paused, then killed."""
 
@@ -138,7 +139,7 @@ def run_large_reader(
                 raise RequestError(outcome, f"exit code {process.returncode} at offset {offset}")
         return {}
 
-    while time.monotonic() < deadline:
+    while not stop.is_set():
         if generator.random() < 0.1:
             record_read(cluster, generator.choice(["s3", READER_MOUNT]), LARGE_PATH)
         record = {"type": "read", "kind": "stream", "interface": "cli", "path": LARGE_PATH}
