@@ -34,8 +34,9 @@ const MIN_FIRST_WRITER_SHARE: f64 = 0.2;
 pub(crate) struct ContentionMeter {
     sample: Option<Sample>,
     /// The consecutive samples in which the host received other traffic, in which it sent other
-    /// traffic, and in which the first writer left no room for a later one.
-    sample_counts: [u32; 3],
+    /// traffic, in which it did so while it forwarded, and in which the first writer left no room for a
+    /// later one.
+    sample_counts: [u32; 4],
     local_read_until: BootTime,
 }
 
@@ -88,12 +89,22 @@ impl ContentionMeter {
         }
         let first_writer_id = self.sample.as_ref()?.first_writer_id;
         let is_later_writer = first_writer_id.is_some_and(|id| id != traffic.writer_id);
-        let [is_receiving, is_sending, is_occupied] =
+        let [.., is_forwarding_delayed, is_occupied] =
+            self.sample_counts.map(|count| count >= MIN_SAMPLE_COUNT);
+        if self.get_other_traffic(now) == Some(Contention::Download) {
+            return Some(Contention::Download);
+        }
+        (is_forwarding_delayed || (is_occupied && is_later_writer)).then_some(Contention::Upload)
+    }
+
+    /// Returns the traffic other than uploads that a further one would compete with.
+    pub(crate) fn get_other_traffic(&self, now: BootTime) -> Option<Contention> {
+        let [is_receiving, is_sending, ..] =
             self.sample_counts.map(|count| count >= MIN_SAMPLE_COUNT);
         if is_receiving || now < self.local_read_until {
             return Some(Contention::Download);
         }
-        (is_sending || (is_occupied && is_later_writer)).then_some(Contention::Upload)
+        is_sending.then_some(Contention::Upload)
     }
 
     /// Continues the samples while no upload arrives.
@@ -135,11 +146,11 @@ impl ContentionMeter {
             let share = sample.get_share(direction, upload_bytes, next, capacity);
             share.is_some_and(|share| share < MAX_UPLOAD_SHARE)
         });
-        let is_sending = is_sending && sample.upload_bytes[Direction::Send as usize] > 0;
+        let is_forwarding = sample.upload_bytes[Direction::Send as usize] > 0;
         let is_occupied = sample
             .get_share(Direction::Receive, sample.first_writer_bytes, next, capacity)
             .is_some_and(|share| share >= MIN_FIRST_WRITER_SHARE);
-        let conditions = [is_receiving, is_sending, is_occupied];
+        let conditions = [is_receiving, is_sending, is_sending && is_forwarding, is_occupied];
         for (count, is_continued) in self.sample_counts.iter_mut().zip(conditions) {
             *count = if is_continued { count.saturating_add(1) } else { 0 };
         }
@@ -225,6 +236,20 @@ mod tests {
         assert_eq!(list_contended(&samples, (47, 100)), [(0, Upload)]);
         assert!(list_contended(&samples, (93, 100)).is_empty());
         assert!(list_contended(&samples, (0, 100)).is_empty());
+    }
+
+    #[test]
+    fn idle_holder_reports_the_direction_that_other_traffic_fills() {
+        for (rates, expected) in
+            [([90, 90], Some(Download)), ([90, 5], Some(Upload)), ([30, 30], None)]
+        {
+            let (mut meter, mut now) = (ContentionMeter::default(), BootTime::ZERO);
+            for count in 0..3 {
+                now += Duration::from_millis(500);
+                meter.record_idle_time(now, rates.map(|rate| rate * count), 200.0);
+            }
+            assert_eq!(meter.get_other_traffic(now), expected);
+        }
     }
 
     #[test]

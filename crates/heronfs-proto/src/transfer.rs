@@ -95,6 +95,17 @@ pub enum UploadFrame {
     Cancel(StreamId),
     /// The holder that forwards the chunk to this peer skips it, and forwards to the next one.
     Bypass(StreamId, Bypass),
+    /// Asks for an [`UploadReply::Load`]. It is sent only from feature level 3.
+    QueryLoad(WriterId),
+}
+
+/// What a further chain would share a holder's link with.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HolderLoad {
+    /// The running chains of large chunks, except those of the writer that asks.
+    pub chain_count: u8,
+    /// The traffic other than uploads that fills the link.
+    pub other_traffic: Option<Contention>,
 }
 
 /// A holder that the writer no longer waits for.
@@ -117,6 +128,8 @@ pub enum UploadReply {
     End(StreamId),
     /// A heartbeat that also says that a block has arrived since the last one.
     Progress,
+    /// The reply to [`UploadFrame::QueryLoad`].
+    Load(HolderLoad),
 }
 
 /// The progress of one chunk at one holder.

@@ -7,10 +7,11 @@ use std::time::Duration;
 use heronfs_proto::transfer::{Bypass, Contention, MAX_CHAIN_LENGTH, UploadFailure};
 use heronfs_proto::{AvailabilityTier, BootTime, Contact, PeerId};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, OnceCell};
 
 use crate::head_rotation::HeadRotation;
 use crate::holder_loads::{Claim, HolderLoads};
+use crate::remote_loads::RemoteLoads;
 use crate::stall_timeout::STALL_TIMEOUT;
 use crate::tier_requirement::TierRequirement;
 use crate::uploader::TRANSMIT_WINDOW_BYTES;
@@ -23,6 +24,9 @@ const SLOW_PENALTY: Duration = Duration::from_secs(60);
 /// A silent holder may only be overloaded. If no other candidate has its tier, it is tried again
 /// after this long, and after twice as long with each further silence.
 const SILENCE_RETRY_DELAY: Duration = Duration::from_secs(2);
+/// A holder that is silent or busy often recovers, and the cause may be the writer's own link. So a chunk
+/// waits for one of a required tier until other holders have received chunks for this long.
+const TIER_GRACE_PERIOD: Duration = Duration::from_secs(5);
 /// Each further set of holders is another way to lose the file. So a segment spreads to at most this
 /// many peers beyond its target for contention with an upload, with a download, and for a slow holder.
 const MAX_EXTRA_HOLDERS_FOR_UPLOAD: usize = 2;
@@ -35,7 +39,7 @@ const MAX_SEGMENT_REPLACEMENTS: usize = 32;
 const DOWNLOAD_REUSE_DELAY: Duration = Duration::from_secs(3);
 /// The holders of one attempt at a chunk that may be replaced.
 pub(crate) const MAX_REPLACEMENTS: usize = 16;
-/// A new chain moves only to a spare with at most this many other chains. Beyond that the swarm is
+/// A new chain moves only to a spare with at most this many other chains of its writer. Beyond that the swarm is
 /// saturated anyway, and the rank keeps the disks evenly filled.
 const MAX_SPARE_LOAD: usize = 1;
 
@@ -47,9 +51,12 @@ pub struct Chain {
     /// The recent seconds that its head took for each byte of `transmit_window`.
     pub(crate) head_pace: Arc<Mutex<Option<f64>>>,
     pub(crate) transmit_window: Arc<Window>,
-    /// The bytes of its running attempts. It limits them only while a slow holder is retained.
+    /// The bytes of its running attempts.
     pub(crate) backlog_window: Arc<Window>,
     pub(crate) holder_replaced: Arc<Notify>,
+    pub(crate) remote_loads: Arc<Mutex<RemoteLoads>>,
+    /// Present if the candidates are asked for their load, and set after the first replies.
+    pub(crate) first_load_queries: Option<Arc<OnceCell<()>>>,
     target_copies: usize,
     zones: Arc<BTreeMap<PeerId, String>>,
     tiers: Arc<BTreeMap<PeerId, AvailabilityTier>>,
@@ -93,6 +100,8 @@ impl Chain {
             transmit_window: Window::new(TRANSMIT_WINDOW_BYTES),
             backlog_window: Window::new(TRANSMIT_WINDOW_BYTES),
             holder_replaced: Arc::default(),
+            remote_loads: Arc::default(),
+            first_load_queries: None,
             target_copies,
             zones: Arc::default(),
             tiers: Arc::default(),
@@ -113,6 +122,23 @@ impl Chain {
         self.tier_requirement = TierRequirement::from_placement(&tiers, self.target_copies);
         tracing::debug!(requirement = ?self.tier_requirement, "starting a chain");
         self
+    }
+
+    /// Asks the candidates for their load, and starts on the least loaded ones that keep the tiers and
+    /// the spread over zones. That costs a connection to each holder, and needs feature level 3.
+    pub fn with_load_queries(self) -> Self {
+        Self { first_load_queries: Some(Arc::default()), ..self }
+    }
+
+    /// Returns the load of `peer_id` in chains, those in `loads` included.
+    fn get_load(&self, peer_id: PeerId, loads: &HolderLoads) -> usize {
+        loads.get_load(peer_id) + self.remote_loads.lock().get_load(peer_id)
+    }
+
+    /// Returns whether one of `holders` has any load besides this chain.
+    pub(crate) fn is_any_loaded(&self, holders: &[Contact], loads: &HolderLoads) -> bool {
+        let own_load = usize::from(self.state.lock().claim.is_some());
+        holders.iter().any(|holder| self.get_load(holder.peer_id, loads) > own_load)
     }
 
     pub(crate) fn compute_tier_deficit<'a>(
@@ -183,8 +209,28 @@ struct Expiry {
     /// Until then, the holder has failed. Afterwards it is only slow, and may be retained.
     failure: BootTime,
     silence_count: u32,
+    grace: Grace,
     /// The time of the penalty, if its only evidence is that a report of the holder was late.
     lag_detected_at: Option<BootTime>,
+}
+
+/// The progress of the [`TIER_GRACE_PERIOD`] of a holder.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+enum Grace {
+    /// The holder has not failed since it last received a chunk.
+    #[default]
+    Unused,
+    /// No other holder has received a chunk since its failure.
+    Pending,
+    Until(BootTime),
+}
+
+impl Expiry {
+    fn begin_grace(&mut self) {
+        if self.grace == Grace::Unused {
+            self.grace = Grace::Pending;
+        }
+    }
 }
 
 impl Penalties {
@@ -198,6 +244,28 @@ impl Penalties {
 
     fn has_failed(&self, now: BootTime, peer_id: PeerId) -> bool {
         self.expiries.get(&peer_id).is_some_and(|expiry| now < expiry.failure)
+    }
+
+    /// Returns whether a chunk that needs the tier of `peer_id` is sent to it.
+    fn is_usable_for_tier(&self, now: BootTime, peer_id: PeerId) -> bool {
+        !self.has_failed(now, peer_id)
+            || match self.expiries[&peer_id].grace {
+                Grace::Unused => false,
+                Grace::Pending => true,
+                Grace::Until(end) => now < end,
+            }
+    }
+
+    /// Records that `peer_id` has received a chunk, which ends a transient failure of its own, and shows that
+    /// those of other holders are not due to the writer.
+    pub(crate) fn record_receipt(&mut self, now: BootTime, peer_id: PeerId) {
+        for (id, expiry) in &mut self.expiries {
+            if *id == peer_id && expiry.grace != Grace::Unused {
+                (expiry.grace, expiry.failure, expiry.silence_count) = Default::default();
+            } else if expiry.grace == Grace::Pending {
+                expiry.grace = Grace::Until(now + TIER_GRACE_PERIOD);
+            }
+        }
     }
 
     fn add_penalty(&mut self, now: BootTime, peer_id: PeerId, penalty: Duration) -> &mut Expiry {
@@ -232,6 +300,11 @@ impl Penalties {
         expiry.bypass = expiry.bypass.max(now + penalty);
         match failure {
             UploadFailure::Slow => {}
+            UploadFailure::Unreachable | UploadFailure::Busy => expiry.begin_grace(),
+            _ => expiry.grace = Grace::Unused,
+        }
+        match failure {
+            UploadFailure::Slow => {}
             // Each chunk in flight reports the same silence.
             UploadFailure::Unreachable if now < expiry.failure => {}
             UploadFailure::Unreachable => {
@@ -243,10 +316,15 @@ impl Penalties {
         }
     }
 
-    /// Penalizes a holder that has made no progress for so long that it is not retained either.
-    pub(crate) fn add_stall(&mut self, now: BootTime, peer_id: PeerId) {
+    /// Penalizes a holder that has made no progress for so long that it is not retained either. If it
+    /// `has_sender`, that holder may be the cause, so the failure can be transient.
+    pub(crate) fn add_stall(&mut self, now: BootTime, peer_id: PeerId, has_sender: bool) {
         let expiry = self.add_penalty(now, peer_id, SLOW_PENALTY);
         (expiry.bypass, expiry.failure) = (expiry.penalty, expiry.penalty);
+        match has_sender {
+            true => expiry.begin_grace(),
+            false => expiry.grace = Grace::Unused,
+        }
     }
 
     /// Penalizes the receiver of a slow hop, or its sender if that was slow to another one too.
@@ -271,8 +349,20 @@ impl Penalties {
         peer_ids.filter(|id| !used_ids.contains(id) && !self.is_penalized(now, *id)).count()
     }
 
-    /// Records the holders of `chain` in `loads`. Before its first chunk, it exchanges each holder that
-    /// other chains use for a spare with fewer, if that keeps the spread over zones and hosts,
+    /// Returns the holders of the next chunk of `chain`, and its spares without a penalty.
+    pub(crate) fn split_candidates(
+        &self,
+        now: BootTime,
+        chain: &Chain,
+    ) -> (Vec<Contact>, Vec<Contact>) {
+        let holders = self.build_selection(now, chain, &[]).holders;
+        let mut spares = chain.state.lock().candidates.clone();
+        spares.retain(|it| !holders.contains(it) && !self.is_penalized(now, it.peer_id));
+        (holders, spares)
+    }
+
+    /// Records the holders of `chain` in `loads`. Before its first chunk, it exchanges each loaded holder
+    /// for a spare with less load, if that keeps the spread over zones and hosts,
     /// and the copies on the best tiers.
     pub(crate) fn claim_holders(
         &self,
@@ -285,16 +375,20 @@ impl Penalties {
         let has_replacements = !state.replacements.is_empty();
         let (is_new, candidates) = (state.claim.is_none(), &mut state.candidates);
         let holder_count = chain.target_copies.min(candidates.len());
-        for holder_index in (0..holder_count).rev().filter(|_| is_new) {
+        let get_load = |peer: &Contact| chain.get_load(peer.peer_id, loads);
+        // The most loaded holder sets the rate, so it chooses first.
+        let mut holder_indexes = Vec::from_iter((0..holder_count).filter(|_| is_new));
+        holder_indexes.sort_by_key(|&index| get_load(&candidates[index]));
+        for holder_index in holder_indexes.into_iter().rev() {
             let holder = candidates[holder_index];
             let others = candidates[..holder_count].iter().filter(|it| **it != holder);
             let count_copies = |peer: &Contact| {
                 let same_host = others.clone().filter(|it| it.address.ip() == peer.address.ip());
                 (same_host.count(), chain.count_zone_copies(peer, others.clone()))
             };
-            let max_load = loads.get_load(holder.peer_id).min(MAX_SPARE_LOAD + 1);
             let is_usable = |spare: &Contact| {
-                loads.get_load(spare.peer_id) < max_load
+                get_load(spare) < get_load(&holder)
+                    && loads.get_load(spare.peer_id) <= MAX_SPARE_LOAD
                     && count_copies(spare).0 <= count_copies(&holder).0
                     && count_copies(spare).1 <= count_copies(&holder).1
                     && chain.keeps_tiers(&holder, spare, others.clone())
@@ -302,14 +396,18 @@ impl Penalties {
             };
             let spares = (holder_count..candidates.len())
                 .filter(|&index| is_usable(&candidates[index]) && !is_local(&candidates[index]));
-            if let Some(index) = spares.min_by_key(|&it| loads.get_load(candidates[it].peer_id)) {
+            // The best tier is the scarce one, so a copy that does not need it leaves it to others.
+            let get_rank = |spare: &Contact| {
+                (get_load(spare), chain.get_tier(spare) < chain.get_tier(&holder))
+            };
+            if let Some(index) = spares.min_by_key(|&index| get_rank(&candidates[index])) {
                 candidates.swap(holder_index, index);
             }
         }
         // A spare that replaces a failed holder should be idle too. The order stays while one is in use.
         let (holders, spares) = candidates.split_at_mut(holder_count);
         if !has_replacements && !holders.iter().any(|it| self.is_penalized(now, it.peer_id)) {
-            spares.sort_by_key(|it| loads.get_load(it.peer_id));
+            spares.sort_by_key(get_load);
         }
         drop(state);
         let holders = self.select_holders(now, chain, 0, &[], is_local);
@@ -352,11 +450,13 @@ impl Penalties {
         let count_copies = |peer: &Contact| chain.count_zone_copies(peer, others.clone());
         // As in a placement, a second copy in a zone costs less than a contended link.
         let max_count = count_copies(&holder).max(usize::from(others.clone().count() > 1));
-        // A collision with another of this writer's chains is no better than one with another writer.
+        // Another writer's chain counts like one of this writer. The report proves at least one.
+        let get_load = |peer: &Contact| chain.get_load(peer.peer_id, loads);
         let (max_load, max_extra_count) = match contention {
             Contention::Download => (usize::MAX, MAX_EXTRA_HOLDERS_FOR_DOWNLOAD),
             Contention::Upload => {
-                (loads.get_load(peer_id).saturating_sub(1), MAX_EXTRA_HOLDERS_FOR_UPLOAD)
+                let other_load = get_load(&holder).max(loads.get_load(peer_id) + 1);
+                (other_load.saturating_sub(2), MAX_EXTRA_HOLDERS_FOR_UPLOAD)
             }
         };
         let new_count = others.clone().filter(|it| !receiver_ids.contains(&it.peer_id)).count();
@@ -365,14 +465,13 @@ impl Penalties {
             !holders.contains(it)
                 && !self.is_penalized(now, it.peer_id)
                 && !is_excluded(it.peer_id)
-                && loads.get_load(it.peer_id) <= max_load
+                && get_load(it) <= max_load
                 && (may_spread || receiver_ids.contains(&it.peer_id))
                 && chain.keeps_tiers(&holder, it, others.clone())
                 && !is_local(it)
         });
-        let spare = spares.min_by_key(|(_, it)| {
-            (count_copies(it), chain.get_tier(it), loads.get_load(it.peer_id))
-        });
+        let spare =
+            spares.min_by_key(|(_, it)| (count_copies(it), get_load(it), chain.get_tier(it)));
         if let Some((spare_index, &spare)) = spare.filter(|(_, it)| count_copies(it) <= max_count) {
             tracing::debug!(%peer_id, spare_id = %spare.peer_id, ?contention, "replacing a contended holder");
             candidates.swap(holder_index, spare_index);
@@ -409,10 +508,12 @@ impl Penalties {
             };
             let deficit = chain.compute_tier_deficit(holders.iter());
             let compute_deficit = |peer| chain.compute_tier_deficit(holders.iter().chain([peer]));
-            let for_tier = (working.clone())
+            let for_tier = (unused.clone().filter(|it| self.is_usable_for_tier(now, it.peer_id)))
                 .filter(|it| deficit > 0 && compute_deficit(it) < deficit)
                 .filter(|it| get_rank(it).1 < Some(max_zone_count))
-                .min_by_key(|it| (compute_deficit(it), get_rank(it)));
+                .min_by_key(|it| {
+                    (compute_deficit(it), self.has_failed(now, it.peer_id), get_rank(it))
+                });
             let is_new = |peer: &Contact| !receiver_ids.contains(&peer.peer_id);
             let peer_count = receiver_ids.len() + holders.iter().filter(|it| is_new(it)).count();
             let may_spread = peer_count < chain.target_copies + MAX_EXTRA_HOLDERS_FOR_SLOWNESS;
@@ -455,7 +556,7 @@ impl Penalties {
         let deficit = chain.compute_tier_deficit(holders.iter());
         deficit > 0 && {
             let further = self.build_selection(now, chain, holders).holders;
-            let working = further.iter().filter(|it| !self.has_failed(now, it.peer_id));
+            let working = further.iter().filter(|it| self.is_usable_for_tier(now, it.peer_id));
             chain.compute_tier_deficit(holders.iter().chain(working)) < deficit
         }
     }
@@ -652,6 +753,23 @@ pub(crate) mod tests {
             let (now, penalties) = (BootTime::ZERO, Penalties::default());
             penalties.replace_holder(now, &chains[0], PeerId(0), contention, &loads, |_| false);
             assert_eq!(claim_ids(&mut loads, &chains[0]), expected);
+        }
+    }
+
+    #[test]
+    fn contended_holder_is_replaced_only_by_a_spare_with_fewer_chains_of_other_writers() {
+        for (spare_counts, expected) in [([2, 3], [0, 1]), ([2, 1], [3, 1])] {
+            let (mut loads, chain) =
+                (HolderLoads::default(), Chain::new((0..4).map(build_contact).collect(), 2));
+            claim_ids(&mut loads, &chain);
+            for (id, chain_count) in [0, 2, 3].into_iter().zip([2].into_iter().chain(spare_counts))
+            {
+                let load = heronfs_proto::transfer::HolderLoad { chain_count, other_traffic: None };
+                chain.remote_loads.lock().record_reply(PeerId(id), Some(load));
+            }
+            let (now, penalties) = (BootTime::ZERO, Penalties::default());
+            penalties.replace_holder(now, &chain, PeerId(0), Upload, &loads, |_| false);
+            assert_eq!(claim_ids(&mut loads, &chain), expected);
         }
     }
 

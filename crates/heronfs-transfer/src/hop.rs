@@ -9,12 +9,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use heronfs_net::{ConnectionKind, ConnectionReader, ConnectionWriter, ControlPool, Network};
 use heronfs_proto::transfer::{
-    Bypass, ChunkHeader, HolderEvent, MAX_CHAIN_LENGTH, StreamId, UploadFrame, UploadReply,
+    Bypass, ChunkHeader, HolderEvent, HolderLoad, MAX_CHAIN_LENGTH, StreamId, UploadFrame,
+    UploadReply, WriterId,
 };
 use heronfs_proto::{BootTime, Contact};
 use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{Instant, MissedTickBehavior};
 
 use crate::chain::MAX_REPLACEMENTS;
@@ -55,6 +56,8 @@ struct HopState {
     next_stream_id: u64,
     /// Receives each event of an open stream, then `None` for its end.
     streams: HashMap<StreamId, mpsc::Sender<Option<HolderEvent>>>,
+    /// The callers that wait for the reply to one load query, which is then unanswered.
+    load_waiters: Vec<oneshot::Sender<HolderLoad>>,
     /// Frames without a payload, which overtake blocks. Each stream has a bounded number.
     control_frames: Vec<UploadFrame>,
     /// The unwritten blocks of open streams, by stream and index. The oldest stream goes first,
@@ -104,11 +107,7 @@ impl HopPool {
         header: ChunkHeader,
     ) -> Result<(HopStream, HopEvents), HopFailed> {
         let mut hops = self.hops.lock();
-        if !hops.contains_key(&holder) && hops.len() >= ControlPool::get_connection_limit() {
-            let idle_hops = hops.extract_if(|_, hop| hop.state.lock().is_unused());
-            idle_hops.for_each(|(_, hop)| hop.is_evicted.notify_one());
-        }
-        let hop = hops.entry(holder).or_insert_with(|| self.spawn_hop(holder));
+        let hop = self.get_or_spawn_hop(&mut hops, holder);
         let mut state = hop.state.lock();
         if state.is_stalled {
             return Err(HopFailed);
@@ -126,10 +125,44 @@ impl HopPool {
         Ok((stream, HopEvents(receiver)))
     }
 
+    /// Asks `holder` for its load, connecting if necessary. All callers must have one `writer_id`.
+    pub(crate) fn query_load(
+        &self,
+        holder: Contact,
+        writer_id: WriterId,
+    ) -> oneshot::Receiver<HolderLoad> {
+        let mut hops = self.hops.lock();
+        let hop = self.get_or_spawn_hop(&mut hops, holder);
+        let (mut state, (sender, receiver)) = (hop.state.lock(), oneshot::channel());
+        if state.load_waiters.is_empty() {
+            if state.is_unused() {
+                state.last_activity = Instant::now();
+            }
+            state.control_frames.push(UploadFrame::QueryLoad(writer_id));
+            hop.has_frames.notify_one();
+        }
+        state.load_waiters.retain(|waiter| !waiter.is_closed());
+        state.load_waiters.push(sender);
+        receiver
+    }
+
+    fn get_or_spawn_hop<'a>(
+        &self,
+        hops: &'a mut HashMap<Contact, Arc<Hop>>,
+        holder: Contact,
+    ) -> &'a Arc<Hop> {
+        if !hops.contains_key(&holder) && hops.len() >= ControlPool::get_connection_limit() {
+            let idle_hops = hops.extract_if(|_, hop| hop.state.lock().is_unused());
+            idle_hops.for_each(|(_, hop)| hop.is_evicted.notify_one());
+        }
+        hops.entry(holder).or_insert_with(|| self.spawn_hop(holder))
+    }
+
     fn spawn_hop(&self, holder: Contact) -> Arc<Hop> {
         let state = Mutex::new(HopState {
             next_stream_id: 0,
             streams: HashMap::new(),
+            load_waiters: Vec::new(),
             control_frames: Vec::new(),
             blocks: BTreeMap::new(),
             last_activity: Instant::now(),
@@ -152,7 +185,9 @@ impl HopPool {
             () = self.monitor_hop(holder, &hop) => {}
             () = hop.is_evicted.notified() => {}
         }
-        hop.state.lock().streams.clear();
+        let mut state = hop.state.lock();
+        state.streams.clear();
+        state.load_waiters.clear();
     }
 
     async fn exchange_frames(&self, holder: Contact, hop: &Hop) -> io::Result<()> {
@@ -234,6 +269,12 @@ impl Hop {
                 UploadReply::Heartbeat => continue,
                 UploadReply::Progress => {
                     *pool.last_progress.lock() = BootTime::now();
+                    continue;
+                }
+                UploadReply::Load(load) => {
+                    for waiter in state.load_waiters.drain(..) {
+                        let _ = waiter.send(load);
+                    }
                     continue;
                 }
                 UploadReply::Event(id, event) => (state.streams.get(&id).cloned(), Some(event)),

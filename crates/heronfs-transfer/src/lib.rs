@@ -10,6 +10,7 @@
 
 mod bundler;
 mod chain;
+mod chain_counter;
 mod digest;
 mod forward;
 mod head_rotation;
@@ -17,6 +18,7 @@ mod holder_loads;
 mod hop;
 mod local_addresses;
 mod monitor;
+mod remote_loads;
 mod server;
 mod stall_timeout;
 mod tier_requirement;

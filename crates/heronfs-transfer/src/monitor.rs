@@ -24,8 +24,8 @@ const BACKLOG_FACTOR: u32 = 3;
 const MIN_RATE_SHARE: f64 = 0.6;
 /// A head is expected to take at most this many times as long as recent heads did.
 const HEAD_FACTOR: u32 = 2;
-/// The tolerance for lag grows with the number of a writer's chains through a holder, up to this one.
-/// More occur only in a small cluster, where the heads are shared alike.
+/// The tolerance for lag grows with the number of chains through a holder, up to this one. More occur
+/// only in a small or saturated cluster, where the heads are shared alike.
 const MAX_TOLERATED_LOAD: usize = 3;
 /// With this many parallel chains, a head changes only if it is slower than the mean by the factor.
 const MIN_COMPARED_CHAIN_COUNT: usize = 3;
@@ -238,6 +238,15 @@ impl ChainMonitor {
         self.penalties.claim_holders(now, chain, &mut self.holder_loads, is_local);
     }
 
+    /// Returns the holders of the next chunk of `chain`, and its usable spares.
+    pub(crate) fn split_candidates(
+        &self,
+        now: BootTime,
+        chain: &Chain,
+    ) -> (Vec<Contact>, Vec<Contact>) {
+        self.penalties.split_candidates(now, chain)
+    }
+
     /// Returns whether the chunks of `chain` must wait for a slow holder.
     pub(crate) fn has_retained_holder(&self, now: BootTime, chain: &Chain) -> bool {
         !self.penalties.list_retained(now, chain, &[]).is_empty()
@@ -362,6 +371,7 @@ impl ChainMonitor {
                 if event.state == CopyState::ReceivedOnSlowDisk {
                     attempt.slow_disk_ids.push(event.peer_id);
                 }
+                self.penalties.record_receipt(now, event.peer_id);
                 let receipts = self.receipts.entry(event.peer_id).or_default();
                 receipts.last_time = now;
                 receipts.total_bytes += u64::from(attempt.chunk.length);
@@ -432,10 +442,11 @@ impl ChainMonitor {
         let lag = now - attempt.last_event.max(link_progress);
         let max_lag = MAX_LAG.max(BACKLOG_FACTOR * self.typical_head.unwrap_or_default().0);
         if lag > max_lag {
-            let mut blocking_ids: Vec<_> = match attempt.find_open_hop() {
-                Some((_, receiver_id)) => vec![receiver_id],
-                None => attempt.list_pending().collect(),
+            let (mut blocking_ids, has_sender) = match attempt.find_open_hop() {
+                Some((sender_id, receiver_id)) => (vec![receiver_id], sender_id.is_some()),
+                None => (attempt.list_pending().collect(), false),
             };
+            let mut stalled_ids = Vec::new();
             for &id in &blocking_ids {
                 let progress_time = match attempt.is_receiving(id) {
                     true => self.receipts.get(&id).map(|receipts| receipts.last_time),
@@ -444,14 +455,17 @@ impl ChainMonitor {
                 match progress_time.is_some_and(|time| now - time < MAX_LAG) {
                     true if self.penalties.is_bypassed(now, id) => {}
                     true => self.penalties.add_failure(now, id, UploadFailure::Slow),
-                    false => self.penalties.add_stall(now, id),
+                    false => {
+                        self.penalties.add_stall(now, id, has_sender);
+                        stalled_ids.push(id);
+                    }
                 }
             }
             let retained_ids = self.list_retained(now, chain, attempt);
-            blocking_ids.retain(|id| !retained_ids.contains(id));
+            blocking_ids.retain(|id| stalled_ids.contains(id) || !retained_ids.contains(id));
             return blocking_ids;
         }
-        self.penalize_slow_link(now, attempt);
+        self.penalize_slow_link(now, chain, attempt);
         let (mut penalized_ids, mut other_ids): (Vec<_>, Vec<_>) = attempt
             .list_pending()
             .partition(|id| attempt.is_receiving(*id) && self.penalties.is_bypassed(now, *id));
@@ -471,15 +485,17 @@ impl ChainMonitor {
         if possible_count >= MIN_COPIES.into() { penalized_ids } else { Vec::new() }
     }
 
-    fn penalize_slow_link(&mut self, now: BootTime, attempt: &Attempt) {
+    fn penalize_slow_link(&mut self, now: BootTime, chain: &Chain, attempt: &Attempt) {
         let typical_head = self.typical_head.filter(|(_, length)| *length >= attempt.chunk.length);
         let expected = match (attempt.head_duration, typical_head) {
             (Some(duration), typical) => duration.max(typical.unwrap_or_default().0),
             (None, Some((duration, _))) => HEAD_FACTOR * duration.max(self.link_delay),
             (None, None) => return,
         };
-        // A holder that this writer's chains share gives each only its part, and so do those behind it.
-        let loads = attempt.list_holders().map(|holder| self.holder_loads.get_load(holder.peer_id));
+        // A holder that several chains share gives each only its part, and so do those behind it.
+        let loads = attempt.list_holders().map(|Contact { peer_id, .. }| {
+            self.holder_loads.get_load(peer_id) + chain.remote_loads.lock().get_chain_count(peer_id)
+        });
         let expected = expected * loads.max().unwrap_or(1).clamp(1, MAX_TOLERATED_LOAD) as u32;
         let (lag, threshold) = (now - attempt.last_event, expected.max(MIN_LAG));
         if lag.min(now - self.last_bypass) < threshold {

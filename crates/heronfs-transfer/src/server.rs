@@ -10,17 +10,19 @@ use bytes::Bytes;
 use heronfs_memory::BlockBuffer;
 use heronfs_net::{Connection, ConnectionReader, ConnectionWriter, Network};
 use heronfs_proto::transfer::{
-    Bypass, ChunkHeader, Contention, CopyState, HolderEvent, MAX_CHAIN_LENGTH, StreamId,
-    UploadFailure, UploadFrame, UploadReply, WriterId,
+    Bypass, ChunkHeader, Contention, CopyState, HolderEvent, HolderLoad, MAX_CHAIN_LENGTH,
+    StreamId, UploadFailure, UploadFrame, UploadReply, WriterId,
 };
-use heronfs_proto::{BLOCK_BYTES, ChunkSize, Identity, PeerId};
+use heronfs_proto::{BLOCK_BYTES, BootTime, ChunkSize, Identity, PeerId};
 use tokio::io::AsyncWriteExt;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use crate::chain_counter::ChainCounter;
 use crate::digest::BlockVerifier;
 use crate::forward::{ChunkFeed, add_bypass, forward_chunk};
 use crate::hop::{HEARTBEAT_INTERVAL, HopPool};
+use crate::uploader::is_large_chunk;
 
 /// The bytes of all uploads in progress. At the bound, an upload fails with `Busy`.
 const BUFFER_BUDGET_BYTES: usize = 256 << 20;
@@ -75,6 +77,11 @@ pub trait ChunkSink: Send + Sync + 'static {
     fn measure_contention(&self, _traffic: BlockTraffic) -> Option<Contention> {
         None
     }
+
+    /// Returns the traffic other than uploads that fills the host's link.
+    fn get_other_traffic(&self) -> Option<Contention> {
+        None
+    }
 }
 
 /// Serves the upload connections of one peer.
@@ -86,6 +93,7 @@ pub struct UploadServer<S> {
     buffer_budget: Arc<Semaphore>,
     /// The number of consecutive chunks, up to the latest, that were slow to store.
     slow_store_count: Arc<AtomicU32>,
+    chains: Arc<parking_lot::Mutex<ChainCounter>>,
 }
 
 /// An upload that has not ended.
@@ -204,6 +212,7 @@ impl<S: ChunkSink> UploadServer<S> {
             pool: HopPool::new(network),
             buffer_budget,
             slow_store_count: Arc::default(),
+            chains: Arc::default(),
         }
     }
 
@@ -274,6 +283,13 @@ impl<S: ChunkSink> UploadServer<S> {
                     session.report_contention(stream_id, contention);
                 }
             }
+            UploadFrame::QueryLoad(writer_id) => {
+                let chain_count = self.chains.lock().count_other_chains(BootTime::now(), writer_id);
+                session.send_reply(UploadReply::Load(HolderLoad {
+                    chain_count: chain_count.try_into().unwrap_or(u8::MAX),
+                    other_traffic: self.sink.get_other_traffic(),
+                }));
+            }
             UploadFrame::Cancel(stream_id) => session.end_stream(stream_id),
             UploadFrame::Bypass(stream_id, bypass) => {
                 if let Some(stream) = session.streams.lock().get(&stream_id) {
@@ -322,7 +338,14 @@ impl<S: ChunkSink> UploadServer<S> {
             slow_store_count: self.slow_store_count.clone(),
             permit,
         };
-        tokio::spawn(task.run(header, ChunkFeed { blocks, bypasses }));
+        let (start, chunk_id) = (BootTime::now(), header.chunk_id);
+        let chains =
+            is_large_chunk(self.chunk_size, header.digest.length).then(|| self.chains.clone());
+        chains.iter().for_each(|it| it.lock().begin_chunk(start, header.writer_id, chunk_id));
+        tokio::spawn(async move {
+            task.run(header, ChunkFeed { blocks, bypasses }).await;
+            chains.inspect(|it| it.lock().end_chunk(BootTime::now(), start, chunk_id));
+        });
         Ok(())
     }
 }

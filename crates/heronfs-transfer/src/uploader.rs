@@ -8,7 +8,9 @@ use heronfs_net::Network;
 use heronfs_proto::transfer::{
     Bundle, Bypass, ChunkDigest, ChunkHeader, CopyState, HolderEvent, UploadFailure, WriterId,
 };
-use heronfs_proto::{BLOCK_BYTES, BootTime, Capability, ChunkId, Contact, Hash, MIN_COPIES};
+use heronfs_proto::{
+    BLOCK_BYTES, BootTime, Capability, ChunkId, ChunkSize, Contact, Hash, MIN_COPIES,
+};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
@@ -20,6 +22,7 @@ use crate::forward::{ChunkFeed, add_bypass, forward_chunk, send_directly};
 use crate::hop::{HEARTBEAT_INTERVAL, HopPool};
 use crate::local_addresses::LocalAddresses;
 use crate::monitor::{ChainMonitor, ChunkStart};
+use crate::remote_loads::query_loads;
 use crate::window::{LinkMeter, Window, WindowPermit};
 
 /// The bytes that may be on their way to the head of one chain, and at least on the writer's own link.
@@ -31,13 +34,21 @@ pub(crate) const MIN_CHUNKS_IN_TRANSMIT_WINDOW: usize = 3;
 /// to each holder itself. Its latency then matters more than its uplink, and the hops and
 /// handshakes of a chain are sequential.
 const MAX_DIRECT_ATTEMPTS: usize = 4;
-/// The bytes of the running attempts of a chain that retains a slow holder. The holders before that one
-/// buffer them, and would otherwise refuse other uploads.
-const RETAINED_BACKLOG_BYTES: usize = 2 * TRANSMIT_WINDOW_BYTES;
+/// The running attempts of a chain have at most twice its share of the upload window, and no more than
+/// this minimum while it retains a slow holder. The holders before the slowest one buffer them, and
+/// would otherwise refuse other uploads.
+const MIN_BACKLOG_BYTES: usize = 2 * TRANSMIT_WINDOW_BYTES;
+/// The delay before a chunk is sent again to a holder of a required tier that has just failed to store it.
+const TIER_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// The delay before each attempt at one chunk.
 const ATTEMPT_DELAYS_MS: [u64; 5] = [0, 0, 100, 400, 1000];
 /// A chain of shorter chunks is over too soon to delay another one, unless those are full chunks.
-const MIN_CLAIMING_CHUNK_BYTES: u64 = 1 << 20;
+const MIN_LARGE_CHUNK_BYTES: u64 = 1 << 20;
+
+/// Returns whether a chain with a chunk of `length` bytes counts as a load of its holders.
+pub(crate) fn is_large_chunk(chunk_size: ChunkSize, length: u32) -> bool {
+    u64::from(length) >= MIN_LARGE_CHUNK_BYTES.min(chunk_size.bytes())
+}
 
 /// A chunk to upload.
 #[derive(Clone, Debug)]
@@ -83,7 +94,7 @@ struct UploaderState {
     transmit_window: Arc<Window>,
     upload_window: Arc<Window>,
     link_meter: Mutex<LinkMeter>,
-    min_claiming_bytes: u64,
+    chunk_size: ChunkSize,
     /// Counts the running attempts.
     attempts: TaskTracker,
     monitor: Mutex<ChainMonitor>,
@@ -108,8 +119,7 @@ impl Uploader {
     pub fn new(network: Network) -> Self {
         Self(Arc::new(UploaderState {
             writer_id: WriterId(rand::random()),
-            min_claiming_bytes: MIN_CLAIMING_CHUNK_BYTES
-                .min(network.parameters().chunk_size.bytes()),
+            chunk_size: network.parameters().chunk_size,
             pool: HopPool::new(network),
             transmit_window: Window::new(TRANSMIT_WINDOW_BYTES),
             upload_window: Window::new(UPLOAD_WINDOW_BYTES),
@@ -174,17 +184,26 @@ impl Uploader {
         let header =
             ChunkHeader { chunk_id, writer_id, digest, capability, downstream: Vec::new(), bundle };
         let mut outcome = Outcome { queue_permit, ..Outcome::default() };
+        self.0.update_loads(chain).await;
         for delay_ms in ATTEMPT_DELAYS_MS {
             if delay_ms > 0 {
                 tokio::time::sleep(Duration::from_millis(delay_ms)).await;
             }
             self.0.run_attempt(chain, header.clone(), blocks.clone(), &mut outcome).await;
             // A replacement must not cost a copy, nor a bypass one on a good tier.
+            let mut previous_count = None;
             for _ in 0..MAX_REPLACEMENTS {
                 let needs_attempt = outcome.has_replacements || outcome.can_improve_tiers;
-                if needs_attempt && outcome.stored.len() < chain.target_copies() {
-                    self.0.run_attempt(chain, header.clone(), blocks.clone(), &mut outcome).await;
+                if !needs_attempt || outcome.stored.len() >= chain.target_copies() {
+                    break;
                 }
+                let stored_count = Some(outcome.stored.len());
+                if std::mem::replace(&mut previous_count, stored_count) == stored_count
+                    && !outcome.has_replacements
+                {
+                    tokio::time::sleep(TIER_RETRY_DELAY).await;
+                }
+                self.0.run_attempt(chain, header.clone(), blocks.clone(), &mut outcome).await;
             }
             if outcome.stored.len() >= MIN_COPIES.into() {
                 return Ok(outcome.stored);
@@ -203,11 +222,41 @@ impl Uploader {
 }
 
 impl UploaderState {
-    fn resize_windows(&self) {
+    /// Returns the share of one chain in the upload window.
+    fn resize_windows(&self) -> usize {
         let chain_count = self.monitor.lock().holder_loads.count_chains();
-        let (transmit_bytes, upload_bytes) = self.link_meter.lock().compute_windows(chain_count);
+        let chunk_bytes = self.chunk_size.bytes() as usize;
+        let (transmit_bytes, upload_bytes) =
+            self.link_meter.lock().compute_windows(chain_count, chunk_bytes);
         self.transmit_window.set_size(transmit_bytes);
         self.upload_window.set_size(upload_bytes);
+        upload_bytes / chain_count.max(1)
+    }
+
+    /// Waits for the first load queries of `chain`, and repeats them in the background when they are due.
+    async fn update_loads(self: &Arc<Self>, chain: &Chain) {
+        let Some(first_queries) = &chain.first_load_queries else { return };
+        let is_due = chain.remote_loads.lock().begin_queries(BootTime::now());
+        if first_queries.initialized() && is_due {
+            let (state, chain) = (self.clone(), chain.clone());
+            tokio::spawn(async move { state.query_candidates(&chain).await });
+        }
+        first_queries.get_or_init(|| self.query_candidates(chain)).await;
+    }
+
+    /// Asks the holders of `chain` for their load, and also its spares unless every holder is idle.
+    async fn query_candidates(&self, chain: &Chain) {
+        let query_peers = async |peers: &[Contact]| {
+            let loads = query_loads(&self.pool, self.writer_id, peers).await;
+            loads
+                .into_iter()
+                .for_each(|(id, load)| chain.remote_loads.lock().record_reply(id, load));
+        };
+        let (holders, spares) = self.monitor.lock().split_candidates(BootTime::now(), chain);
+        query_peers(&holders).await;
+        if chain.is_any_loaded(&holders, &self.monitor.lock().holder_loads) {
+            query_peers(&spares).await;
+        }
     }
 
     async fn run_attempt(
@@ -220,18 +269,14 @@ impl UploaderState {
         let (chunk_index, length) = (header.chunk_id.index, header.digest.length);
         let is_local =
             |holder: &Contact| self.local_addresses.lock().is_on_local_link(holder.address.ip());
-        if u64::from(length) >= self.min_claiming_bytes {
+        if is_large_chunk(self.chunk_size, length) {
             self.monitor.lock().claim_holders(BootTime::now(), chain, is_local);
         }
-        self.resize_windows();
+        let backlog_bytes = MIN_BACKLOG_BYTES.max(2 * self.resize_windows());
         let share_bytes =
             (length as usize).min(TRANSMIT_WINDOW_BYTES / MIN_CHUNKS_IN_TRANSMIT_WINDOW);
         let is_limited = self.monitor.lock().has_retained_holder(BootTime::now(), chain);
-        chain.backlog_window.set_size(if is_limited {
-            RETAINED_BACKLOG_BYTES
-        } else {
-            u32::MAX as usize
-        });
+        chain.backlog_window.set_size(if is_limited { MIN_BACKLOG_BYTES } else { backlog_bytes });
         let _backlog_permit = chain.backlog_window.acquire_bytes(share_bytes).await;
         let chain_permit = chain.transmit_window.acquire_bytes(share_bytes).await;
         let link_permit = self.transmit_window.acquire_bytes(share_bytes).await;

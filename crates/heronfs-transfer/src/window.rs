@@ -17,6 +17,9 @@ const CHAIN_WINDOW_BYTES: usize = 16 << 20;
 /// Both windows exceed their minimum by what the link sends in this time. While the link has room, a
 /// chunk takes less, so the windows and the rate grow in turn.
 const WINDOW_DURATION: Duration = Duration::from_millis(500);
+/// A chunk may take longer than that on the link of a holder. So each further chain may also have one
+/// untransmitted chunk, as far as the link sends those in this time, and two unstored ones.
+const MAX_WINDOW_DURATION: Duration = Duration::from_secs(2);
 /// A lower rate replaces a higher one of this age.
 const RATE_LIFETIME: Duration = Duration::from_secs(2);
 
@@ -132,13 +135,17 @@ impl LinkMeter {
     }
 
     /// Returns the sizes of the windows of untransmitted and of unstored chunks, for `chain_count`
-    /// chains of large chunks.
-    pub(crate) fn compute_windows(&self, chain_count: usize) -> (usize, usize) {
-        let link_bytes = self.get_rate().unwrap_or_default() * WINDOW_DURATION.as_secs_f64();
-        let added_bytes = (link_bytes as usize)
-            .min(CHAIN_WINDOW_BYTES * chain_count.saturating_sub(1))
-            .min(MAX_UPLOAD_WINDOW_BYTES - UPLOAD_WINDOW_BYTES);
-        (TRANSMIT_WINDOW_BYTES + added_bytes, UPLOAD_WINDOW_BYTES + added_bytes)
+    /// chains with chunks of `chunk_bytes`.
+    pub(crate) fn compute_windows(&self, chain_count: usize, chunk_bytes: usize) -> (usize, usize) {
+        let compute_bytes = |duration: Duration, chain_bytes: usize| {
+            let link_bytes = self.get_rate().unwrap_or_default() * duration.as_secs_f64();
+            (link_bytes as usize).min(chain_bytes * chain_count.saturating_sub(1))
+        };
+        let rate_bytes = compute_bytes(WINDOW_DURATION, CHAIN_WINDOW_BYTES);
+        let round_bytes = compute_bytes(MAX_WINDOW_DURATION, chunk_bytes);
+        let [transmit_bytes, upload_bytes] = [round_bytes, 2 * round_bytes]
+            .map(|it| it.max(rate_bytes).min(MAX_UPLOAD_WINDOW_BYTES - UPLOAD_WINDOW_BYTES));
+        (TRANSMIT_WINDOW_BYTES + transmit_bytes, UPLOAD_WINDOW_BYTES + upload_bytes)
     }
 }
 
@@ -167,27 +174,32 @@ mod tests {
         let (mut meter, mut now) = (LinkMeter::default(), BootTime::ZERO);
         for _ in 0..10 {
             let (sample, chunk_count) =
-                (meter.begin_sample(now), meter.compute_windows(16).0 >> 22);
+                (meter.begin_sample(now), meter.compute_windows(16, 4 << 20).0 >> 22);
             let rate = link_mib_s.min(holder_mib_s * chunk_count.min(16) as f64);
             now += Duration::from_secs_f64(4.0 * chunk_count as f64 / rate);
             (0..chunk_count).for_each(|_| meter.end_sample(now, sample, 4 << 20));
         }
-        let (transmit_bytes, upload_bytes) = meter.compute_windows(16);
+        let (transmit_bytes, upload_bytes) = meter.compute_windows(16, 4 << 20);
         ((transmit_bytes + 1024) >> 20, (upload_bytes + 1024) >> 20)
     }
 
     #[test]
     fn windows_follow_the_link_of_the_writer() {
-        assert_eq!(simulate_windows(1.0, 100.0), (12, 64));
-        assert_eq!(simulate_windows(24.0, 24.0), (24, 76));
-        assert_eq!(simulate_windows(120.0, 12.0), (72, 124));
+        assert_eq!(simulate_windows(1.0, 100.0), (14, 68));
+        assert_eq!(simulate_windows(24.0, 24.0), (60, 160));
+        assert_eq!(simulate_windows(120.0, 12.0), (72, 184));
         assert_eq!(simulate_windows(3000.0, 120.0), (252, 304));
+    }
+
+    #[test]
+    fn each_chain_has_a_chunk_in_transmission_if_a_holder_takes_two_seconds_for_it() {
+        assert!(simulate_windows(60.0, 2.0).0 >= 16 * 4);
     }
 
     #[test]
     fn single_chain_keeps_the_smallest_windows() {
         let meter = LinkMeter { peak: Some((1e10, BootTime::ZERO)), ..LinkMeter::default() };
-        assert_eq!(meter.compute_windows(1), (TRANSMIT_WINDOW_BYTES, UPLOAD_WINDOW_BYTES));
-        assert_eq!(meter.compute_windows(100).1, MAX_UPLOAD_WINDOW_BYTES);
+        assert_eq!(meter.compute_windows(1, 4 << 20), (TRANSMIT_WINDOW_BYTES, UPLOAD_WINDOW_BYTES));
+        assert_eq!(meter.compute_windows(100, 4 << 20).1, MAX_UPLOAD_WINDOW_BYTES);
     }
 }

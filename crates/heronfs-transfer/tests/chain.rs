@@ -27,6 +27,10 @@ enum Behavior {
     Healthy,
     /// Completes the handshake and then neither reads nor writes.
     Silent,
+    /// Like `Silent` for this many milliseconds after its start, and then healthy.
+    Paused(u64),
+    /// Refuses this many chunks as `Busy`, and is then healthy.
+    Busy(usize),
     /// Closes every connection after the third block.
     CrashesInMidChunk,
     /// Sends heartbeats and reads no block.
@@ -50,6 +54,7 @@ struct MemorySink {
     behavior: Behavior,
     chunks: Mutex<BTreeMap<ChunkId, Vec<u8>>>,
     block_count: AtomicUsize,
+    chunk_count: AtomicUsize,
     bytes_from_writer: AtomicUsize,
     headers: Mutex<Vec<ChunkHeader>>,
     connection_count: AtomicUsize,
@@ -72,6 +77,11 @@ impl ChunkSink for MemorySink {
     ) -> Result<(), UploadFailure> {
         if self.behavior == Behavior::Full {
             return Err(UploadFailure::NoSpace);
+        }
+        if let Behavior::Busy(count) = self.behavior
+            && self.chunk_count.fetch_add(1, Ordering::Relaxed) < count
+        {
+            return Err(UploadFailure::Busy);
         }
         let blocks = blocks.await.ok_or(UploadFailure::Unreachable)?;
         if self.behavior == Behavior::StalledDisk {
@@ -108,6 +118,10 @@ impl ChunkSink for MemorySink {
     }
 
     fn measure_contention(&self, _traffic: BlockTraffic) -> Option<Contention> {
+        self.get_other_traffic()
+    }
+
+    fn get_other_traffic(&self) -> Option<Contention> {
         matches!(
             self.behavior,
             Behavior::Contended | Behavior::ContendedAndStalled | Behavior::ContendedAndDelayed(_)
@@ -130,6 +144,7 @@ fn start_holder(cluster: &NewCluster, behavior: Behavior) -> TestHolder {
         behavior,
         chunks: Mutex::default(),
         block_count: 0.into(),
+        chunk_count: 0.into(),
         bytes_from_writer: 0.into(),
         headers: Mutex::default(),
         connection_count: 0.into(),
@@ -137,7 +152,7 @@ fn start_holder(cluster: &NewCluster, behavior: Behavior) -> TestHolder {
     });
     let (server, shared_sink) = (Arc::new(UploadServer::new(network, sink.clone())), sink.clone());
     let task = tokio::spawn(async move {
-        let mut sessions = JoinSet::new();
+        let (mut sessions, start) = (JoinSet::new(), tokio::time::Instant::now());
         loop {
             let connection = tokio::select! {
                 connection = listener.accept() => connection,
@@ -148,6 +163,10 @@ fn start_holder(cluster: &NewCluster, behavior: Behavior) -> TestHolder {
             sessions.spawn(async move {
                 if behavior == Behavior::Silent {
                     std::future::pending::<()>().await;
+                }
+                if let Behavior::Paused(duration_ms) = behavior {
+                    tokio::time::sleep_until(start + std::time::Duration::from_millis(duration_ms))
+                        .await;
                 }
                 server.serve_connection(connection).await
             });
@@ -463,6 +482,65 @@ async fn failed_always_on_holder_is_replaced_by_the_best_tier_for_the_same_chunk
         assert!([0, 2, 3, 7].iter().all(|it| holders.contains(it)), "{behavior:?}: {holders:?}");
     });
     futures::future::join_all(checks).await;
+}
+
+#[tokio::test]
+async fn transient_failures_do_not_cost_a_chunk_its_always_on_copies() {
+    // The last case is an outage of the writer's own link.
+    let cases = [
+        vec![(1, Behavior::Paused(2000))],
+        vec![(2, Behavior::Busy(3))],
+        Vec::from_iter((0..12).map(|index| (index, Behavior::Paused(7000)))),
+    ];
+    let checks = cases.map(|faults| async move {
+        let mut fixture = Fixture::start(12, &faults);
+        fixture.chain = fixture.build_tiered_chain(&[0, 1, 2, 3]);
+        for index in 0..2 {
+            let holders = fixture.upload_chunk(index, CHUNK_BYTES).await.unwrap();
+            assert!(holders.starts_with(&[0, 1, 2, 3]), "{:?}: {holders:?}", faults[0]);
+        }
+    });
+    futures::future::join_all(checks).await;
+}
+
+#[tokio::test]
+async fn always_on_holder_that_stays_silent_is_replaced_by_a_worse_tier() {
+    let mut fixture = Fixture::start(8, &[(1, Behavior::Silent)]);
+    fixture.chain = fixture.build_tiered_chain(&[0, 1, 2, 3]);
+    assert!(fixture.upload_chunk(0, CHUNK_BYTES).await.unwrap().starts_with(&[0, 2, 3, 4, 5]));
+    assert!(fixture.upload_chunk(1, CHUNK_BYTES).await.unwrap().len() >= 5);
+}
+
+#[tokio::test]
+async fn chain_starts_on_the_least_loaded_holders_that_keep_its_tiers() {
+    // Holder 7 has a download, and the stalled disk keeps the first writer's chunk in progress.
+    let faults = [(0, Behavior::StalledDisk), (7, Behavior::Contended)];
+    let mut fixture = Fixture::start(12, &faults);
+    let first_chain = Chain::new(Vec::from_iter(fixture.holders.iter().map(|it| it.contact)), 3);
+    let first_writer = Uploader::new(Network::new(&fixture.cluster.admin).unwrap());
+    let sink = fixture.holders[2].sink.clone();
+    let _first_upload = AbortOnDropHandle::new(tokio::spawn(async move {
+        first_writer.upload_chunk(&first_chain, build_chunk(64, CHUNK_BYTES)).await
+    }));
+    while sink.chunks.lock().unwrap().is_empty() {
+        tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+    }
+    fixture.chain = fixture.build_tiered_chain(&[0, 3, 4, 5, 7, 9]).with_load_queries();
+    let holders = fixture.upload_chunk(0, CHUNK_BYTES).await.unwrap();
+    assert!([3, 4, 5, 9].iter().all(|it| holders.contains(it)), "{holders:?}");
+    assert_eq!(fixture.holders[7].sink.block_count.load(Ordering::Relaxed), 0);
+}
+
+#[tokio::test]
+async fn chain_on_idle_holders_asks_no_spare_and_one_with_a_silent_holder_starts_without_it() {
+    let mut fixture = Fixture::start(7, &[]);
+    fixture.chain = fixture.chain.with_load_queries();
+    assert_eq!(fixture.upload_chunk(0, CHUNK_BYTES).await.unwrap(), [0, 1, 2, 3, 4, 5]);
+    assert_eq!(fixture.holders[6].sink.connection_count.load(Ordering::Relaxed), 0);
+
+    let mut fixture = Fixture::start(7, &[(2, Behavior::Silent)]);
+    fixture.chain = fixture.chain.with_load_queries();
+    assert_eq!(fixture.upload_chunk(0, CHUNK_BYTES).await.unwrap(), [0, 1, 3, 4, 5, 6]);
 }
 
 #[tokio::test]

@@ -8,7 +8,7 @@ use futures::future::BoxFuture;
 use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use heronfs_proto::path::Name;
-use heronfs_proto::{BootTime, ChunkId, Contact, SegmentId};
+use heronfs_proto::{BootTime, ChunkId, Contact, FeatureLevel, SegmentId};
 use heronfs_transfer::{Bundler, Chain, OutgoingChunk, UploadError};
 use tokio::sync::{mpsc, watch};
 
@@ -21,6 +21,9 @@ use crate::{Client, Result};
 
 /// How often an upload that only waits checks whether bytes are still arriving at holders.
 pub(super) const LINK_CHECKS_PER_TIMEOUT: u32 = 8;
+
+/// Content with fewer chunks is sent too quickly to gain from a choice of its holders by their load.
+const MIN_LOAD_QUERY_CHUNK_COUNT: u32 = 8;
 
 /// A chunk that another thread may still be hashing.
 pub(super) type PendingChunk = BoxFuture<'static, Result<HashedChunk>>;
@@ -61,8 +64,11 @@ pub(super) async fn upload_blob(
         }
         permission.send_replace(upload.is_permitted());
         while let Some(transfer) = upload.poll_transfer() {
-            let chain = chains.get_chain(&client, &transfer);
             let chunk = unstored_chunks.get_mut(&transfer.chunk_id).expect("it is not stored");
+            let may_be_long = chunk.data.len() as u64 == chunk_size.bytes()
+                && !(1..chunk_size.get_chunk_offset(MIN_LOAD_QUERY_CHUNK_COUNT))
+                    .contains(&expected_bytes);
+            let chain = chains.get_chain(&client, &transfer, may_be_long);
             transfers.push(transfer_chunk(&client, chain, transfer, chunk));
         }
         tokio::select! {
@@ -121,11 +127,14 @@ fn transfer_chunk<'a>(
 struct ChainCache(BTreeMap<SegmentId, (Arc<[Contact]>, Chain)>);
 
 impl ChainCache {
-    fn get_chain(&mut self, client: &Client, transfer: &ChunkTransfer) -> Chain {
+    fn get_chain(&mut self, client: &Client, transfer: &ChunkTransfer, may_be_long: bool) -> Chain {
         let (segment_id, candidates) = (transfer.chunk_id.segment_id(), &transfer.candidates);
         self.0.retain(|id, (cached, _)| *id != segment_id || Arc::ptr_eq(cached, candidates));
         let build_chain = || {
-            let chain = Chain::new(candidates.to_vec(), client.parameters().target_copies);
+            let mut chain = Chain::new(candidates.to_vec(), client.parameters().target_copies);
+            if may_be_long && client.network().get_feature_level() >= FeatureLevel::LEVEL_3 {
+                chain = chain.with_load_queries();
+            }
             let chain = chain.with_tiers(client.router().list_tiers(candidates));
             (candidates.clone(), chain.with_zones(client.router().list_zones(candidates)))
         };

@@ -114,6 +114,12 @@ impl Limiter {
         contention.record_upload(BootTime::now(), traffic, control.capacity(), read_counters)
     }
 
+    /// Returns the traffic other than uploads that fills the link. It is always `None` on loopback.
+    pub(super) fn get_other_traffic(&self) -> Option<Contention> {
+        let LimiterState { link, contention, .. } = &*self.state.lock();
+        link.as_ref().and_then(|_| contention.get_other_traffic(BootTime::now()))
+    }
+
     /// Records that the cache downloads for a long read, so that uploads use other holders.
     pub(super) fn record_local_read(&self) {
         self.state.lock().contention.record_local_read(BootTime::now());

@@ -114,4 +114,8 @@ impl ChunkSink for DataPlane {
     fn measure_contention(&self, traffic: BlockTraffic) -> Option<Contention> {
         self.limiter.measure_contention(traffic)
     }
+
+    fn get_other_traffic(&self) -> Option<Contention> {
+        self.limiter.get_other_traffic()
+    }
 }

@@ -268,7 +268,10 @@ fn only_always_on_holder_is_awaited_until_it_completes_no_chunk_for_the_maximum_
     assert_eq!(writer.list_bypassed(30, &attempt), []);
     assert!(selects_always_on_holder(&mut writer, 30));
     assert_eq!(writer.list_bypassed(36, &attempt), [2]);
-    assert!(!selects_always_on_holder(&mut writer, 36));
+    // Its sender may have been the cause, so it gets the grace period, from second 38.
+    writer.send_chunk(36, &[Stored]);
+    assert!(selects_always_on_holder(&mut writer, 42));
+    assert!(!selects_always_on_holder(&mut writer, 43));
 }
 
 #[test]
@@ -278,12 +281,41 @@ fn slow_disk_of_the_only_always_on_holder_is_awaited_until_it_stalls() {
     assert!(!writer.monitor.penalize_slow_disks(get_time(9), &writer.chain, &attempt));
     assert!(selects_always_on_holder(&mut writer, 9));
     assert_eq!(writer.list_bypassed(23, &attempt), [2]);
+    assert!(!selects_always_on_holder(&mut writer, 23));
+}
+
+#[test]
+fn grace_period_of_a_silent_holder_starts_at_the_receipt_of_another_and_ends_at_its_own() {
+    let mut writer = build_tiered_writer();
+    let add_silence = |writer: &mut Writer, second| {
+        let failure = UploadFailure::Unreachable;
+        writer.monitor.penalties.add_failure(get_time(second), PeerId(2), failure);
+        selects_always_on_holder(writer, second)
+    };
+    assert!(add_silence(&mut writer, 0) && add_silence(&mut writer, 20));
+    writer.monitor.penalties.record_receipt(get_time(30), PeerId(0));
+    assert!(add_silence(&mut writer, 34) && !add_silence(&mut writer, 35));
+    writer.monitor.penalties.record_receipt(get_time(36), PeerId(2));
+    assert!(add_silence(&mut writer, 37));
+}
+
+#[test]
+fn chain_through_a_holder_of_another_writer_gets_twice_the_time() {
+    let mut writer = Writer::new(4);
+    writer.monitor.claim_holders(get_time(0), &writer.chain, |_| false);
+    let load = heronfs_proto::transfer::HolderLoad { chain_count: 1, other_traffic: None };
+    writer.chain.remote_loads.lock().record_reply(PeerId(2), Some(load));
+    let attempt = writer.send_chunk(0, &[Stored, Received]);
+    assert_eq!(writer.list_bypassed(5, &attempt), []);
+    assert_eq!(writer.list_bypassed(6, &attempt), [2]);
 }
 
 #[test]
 fn only_always_on_holder_is_tried_again_after_a_silence_with_backoff() {
     let mut writer = build_tiered_writer();
-    for (second, retry_second) in [(0, 2), (3, 7), (8, 16)] {
+    writer.monitor.penalties.add_failure(get_time(0), PeerId(2), UploadFailure::Unreachable);
+    writer.monitor.penalties.record_receipt(get_time(0), PeerId(0));
+    for (second, retry_second) in [(5, 9), (10, 18), (19, 35)] {
         for _ in 0..3 {
             let (now, failure) = (get_time(second), UploadFailure::Unreachable);
             writer.monitor.penalties.add_failure(now, PeerId(2), failure);
