@@ -312,3 +312,10 @@ On 10 hosts, the same commit lost power twice under 20 writers. All 237 acknowle
 
 **The question.** The write-ahead log, packs and the mount's commit queue are new, and only the simulator has dropped their unsynced writes, on a modelled disk. A kill on one machine keeps the page cache.
 Do they survive real power cuts of all hosts at once? Ten VMs are the fewest that `scripts/run-host` takes.
+
+**The result,** measured at 096b7646 without link-time optimization: 40 peers on 10 VMs of 2 cores, with 1,500 disk operations a second and 200 Mbit/s each.
+
+- All hosts lost power 6 times, each under 4 writers: large and packed files, with `put` and through a mount. All 1,943 acknowledged files were intact, and no interrupted write left a wrong file.
+  `fsck` then found at least 4 copies of every chunk.
+- On each host a job wrote its result to a mount and exited while all peers were down, and a log had been open for 70 s without `fsync`. After a further power cut, the next mount committed all 10 results whole.
+  Each log was a recovery file without a gap, which ended 8.5 to 9.4 s before the writer's last second. The promise is 30 s.
