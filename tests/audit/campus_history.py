@@ -1,12 +1,13 @@
 """A campus under load: an upgrade, enrollment, tiers, a mass shutdown and disk faults."""
 
+import itertools
 import multiprocessing
 import os
 import random
 import signal
 import time
 from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from functools import partial
@@ -27,7 +28,7 @@ from audit.clients import append_record, record_read
 from audit.cluster import Record, get_peer_address, wait_until
 from audit.disk_audit import TARGET_COPY_COUNT, record_features, record_fsck
 from audit.faults import wait_for_recovery
-from audit.host_faults import cut_power, run_concurrent_faults, throttle_link
+from audit.host_faults import cut_power, freeze_disk, run_concurrent_faults, throttle_link
 from audit.hosts import CLIENT_HOST_COUNT
 from audit.record import (
     create_large_file,
@@ -50,6 +51,9 @@ DISK_KINDS = [
     *("failed_disk", "frozen_disk", "full_disk", "read_only_disk"),
     *("missing_disk", "replaced_disk", "restored_disk"),
 ]
+# A storage peer with clients and three disks. It takes a disk for failed after 120 s.
+HUNG_PEER_INDEX = 1
+HANG_DURATION_S = 135
 SHUTDOWN_SHARE = 0.43
 SHUTDOWN_PERIODS_S = [5, 20, 55]
 # Longer than the detection of a silent peer.
@@ -66,6 +70,8 @@ class CampusRun:
         self.indexes = list(range(campus.peer_count))
         self.is_final = multiprocessing.get_context("fork").Event()
         self.archive_blobs: set[str] = set()
+        # These peers have a fault that outlasts a round.
+        self.failed_indexes: list[int] = []
 
     def record_result(self, promise: str, actual: object, expected: object) -> None:
         record = {"type": "result", "promise": promise, "start": time.monotonic()}
@@ -109,7 +115,7 @@ class CampusRun:
 
     def inject_faults(self, kinds: list[str]) -> list[Record]:
         """Run the failures `kinds` beside a slow link and a corrupt cache."""
-        kinds, targets = ["corrupt_cache", *kinds, "slow_link"], list[int]()
+        kinds, targets = ["corrupt_cache", *kinds, "slow_link"], list(self.failed_indexes)
         for kind in kinds:
             candidates = self.indexes[:CLIENT_HOST_COUNT] if kind == kinds[0] else self.indexes
             if kind in DISK_KINDS:
@@ -117,10 +123,13 @@ class CampusRun:
             elif kind == "slow_link":
                 candidates = candidates[CLIENT_HOST_COUNT:]
             targets.append(self.generator.choice([it for it in candidates if it not in targets]))
+        del targets[: len(self.failed_indexes)]
         return run_concurrent_faults(self.campus, self.generator, kinds, targets)
 
     def run_round(self, kinds: list[str]) -> None:
-        self.finish_faults(self.inject_faults(self.generator.sample(kinds, 2)))
+        self.finish_faults(
+            self.inject_faults(self.generator.sample(kinds, 2 - len(self.failed_indexes)))
+        )
 
     def restart_peers(self, kind: str, indexes: list[int], change: Callable[[int], object]) -> None:
         """Restart one peer at a time, and call `change` while it is stopped."""
@@ -235,6 +244,16 @@ class CampusRun:
         fault = {"type": "fault", "kind": "mass_shutdown", "targets": targets, "start": start}
         self.finish_faults([fault | {"end": time.monotonic()}])
 
+    def hang_disk(self, kinds: Iterator[str]) -> None:
+        """Freeze a disk for longer than its peer's timeout, beside one other failure at a time."""
+        self.failed_indexes, start = [HUNG_PEER_INDEX], time.monotonic()
+        with freeze_disk(self.campus, HUNG_PEER_INDEX):
+            while time.monotonic() < start + HANG_DURATION_S:
+                self.run_round([next(kinds)])
+        fault = {"type": "fault", "kind": "hung_disk", "targets": [HUNG_PEER_INDEX], "start": start}
+        self.failed_indexes = []
+        self.finish_faults([fault | {"end": time.monotonic()}])
+
     def run_faults(self, duration_s: float, has_shutdown: bool) -> None:
         deadline = time.monotonic() + duration_s
         if self.campus.previous_program:
@@ -243,11 +262,12 @@ class CampusRun:
         if has_shutdown:
             self.wait_for_moves()
             self.shut_down_peers()
-        disk_kinds = self.generator.sample(DISK_KINDS, len(DISK_KINDS))
+        disk_kinds = itertools.cycle(self.generator.sample(DISK_KINDS, len(DISK_KINDS)))
+        if not has_shutdown and not self.campus.previous_program:
+            self.hang_disk(disk_kinds)
         while True:
             other_kind = self.generator.choice(DISK_KINDS + ERASING_KINDS * 2 + TRANSIENT_KINDS)
-            self.run_round([disk_kinds[0], other_kind])
-            disk_kinds.append(disk_kinds.pop(0))
+            self.run_round([next(disk_kinds), other_kind])
             if time.monotonic() > deadline:
                 return
 
@@ -281,6 +301,7 @@ class CampusRun:
         files = list_files(campus, ARCHIVE_PATH)
         further = (it for i in self.indexes for it in campus.list_storage_directories(i)[1:])
         reads = (it for it in load_history(campus.directory) if "reader" in it.get("sources", ()))
+        logs = map(Path.read_bytes, campus.directory.glob("peer-*.log"))
         counts = {
             "striped_files": sum("stripe_width" in entry for entry in files),
             "packed_files": sum(disk_audit.is_packed(entry["blobs"][0]) for entry in files),
@@ -290,6 +311,7 @@ class CampusRun:
             "large_peers": sum(
                 it["position_count"] > 1 for it in campus.list_statuses(self.indexes)
             ),
+            "detected_disk_failures": sum(it.count(b"a disk has failed") for it in logs),
             "reads_from_other_readers": sum(1 for _ in reads),
         }
         record_features(campus, counts)

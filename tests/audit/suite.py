@@ -41,7 +41,11 @@ CHECKERS = [
         "campus --peers 14 --chunk-bytes 131072 --previous-program {previous_program}",
         (*CAMPUS_FEATURES, "downgrade", "finalizations", "plaintext_files", "converted_blobs"),
     ),
-    Checker("disks", "campus --peers 14 --chunk-bytes 65536", CAMPUS_FEATURES),
+    Checker(
+        "disks",
+        "campus --peers 14 --chunk-bytes 65536",
+        (*CAMPUS_FEATURES, "hung_disk", "detected_disk_failures"),
+    ),
     Checker(
         "linearizability",
         f"faults --peers 20 --index-peers 9 --cache {FRONT_ENDS}",

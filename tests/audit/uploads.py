@@ -8,11 +8,14 @@ import subprocess
 import time
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
-from contextlib import suppress
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
 from functools import partial
+from http.client import HTTPConnection
 from multiprocessing.synchronize import Event
 from pathlib import Path
 from tempfile import TemporaryDirectory
+from urllib.parse import urlsplit
 
 from botocore.auth import S3SigV4QueryAuth
 from botocore.awsrequest import AWSRequest
@@ -21,6 +24,7 @@ from botocore.credentials import Credentials
 from audit.clients import (
     CURL_COMMAND,
     EXIT_OUTCOMES,
+    HTTP_OUTCOMES,
     RequestError,
     parse_s3_response,
     record_request,
@@ -36,6 +40,8 @@ MAX_STREAM_BYTES = 24 << 20
 PIECE_DELAYS_S = (0, 0.3)
 # Over one batch of the index.
 TREE_FILE_COUNT = 300
+CONCURRENT_OBJECT_COUNT = 24
+MAX_CANCELLATION_DELAY_S = 0.02
 # The peers that have the file of each `<blob id>.<chunk index>`.
 Holders = dict[str, set[int]]
 
@@ -108,6 +114,33 @@ def generate_pieces(content: bytes, delay_s: float) -> Iterator[bytes]:
         yield content[offset : offset + PIECE_BYTES]
 
 
+def put_object(path: str, content: bytes, is_cancelled: bool) -> None:
+    url = urlsplit(presign_upload(path))
+    with closing(HTTPConnection(url.netloc, timeout=COMMAND_TIMEOUT_S)) as connection:
+        connection.request("PUT", f"{url.path}?{url.query}", content)
+        if is_cancelled:
+            time.sleep(random.uniform(0, MAX_CANCELLATION_DELAY_S))
+            return
+        try:
+            status = connection.getresponse().status
+        except ConnectionError as error:
+            raise RequestError("unknown", str(error)) from error
+        if status != 200:
+            raise RequestError(HTTP_OUTCOMES.get(str(status), "invalid"), f"status {status}")
+
+
+def put_objects(directory: str, files: dict[str, bytes]) -> None:
+    """Concurrent small files share a transfer, here also with ones whose client disconnects."""
+    with ThreadPoolExecutor(CONCURRENT_OBJECT_COUNT) as pool:
+        requests = [
+            pool.submit(put_object, f"{parent}/{name}", content, parent != directory)
+            for name, content in files.items()
+            for parent in (directory, "/data/cancelled")[: random.choice([1, 1, 2])]
+        ]
+    for request in requests:
+        request.result()
+
+
 def count_acknowledged_copies(cluster: Cluster, directory: str, always_on: set[int]) -> Record:
     holders = find_holders(cluster, range(cluster.peer_count))
     lines = send_command(cluster, "ls", directory, "--json", "--timeout=120s").splitlines()
@@ -128,6 +161,8 @@ def write_files(
         send_command(cluster, "mkdir", directory)
         pieces = generate_pieces(content, delay_s)
         upload_stream(cluster, interface, f"{directory}/{name}", len(content), pieces)
+    elif interface == "s3":
+        put_objects(directory, files)
     else:
         with TemporaryDirectory(dir=cluster.directory) as source:
             for name, content in files.items():
@@ -151,8 +186,8 @@ def run_uploader(cluster: Cluster, generator: random.Random, stop: Event, index:
         directory = f"/data/upload-{index}-{number}"
         interface, kind = generator.choice(["cli", "s3", *WRITER_MOUNTS]), "put_stream"
         sizes = [generator.randint(1, MAX_STREAM_BYTES)]
-        if generator.random() < 0.2:
-            interface, kind = "cli", "put_tree"
+        if generator.random() < 0.3:
+            interface, kind = generator.choice(["cli", "s3"]), "put_tree"
             sizes = [generator.randint(1, 5000) for _ in range(TREE_FILE_COUNT)]
         files = {str(name): generator.randbytes(size) for name, size in enumerate(sizes)}
         delay_s = generator.choice(PIECE_DELAYS_S)
