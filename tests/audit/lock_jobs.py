@@ -14,6 +14,7 @@ from functools import partial
 from multiprocessing.synchronize import Event
 from pathlib import Path
 
+from audit.clients import read_descriptor
 from audit.cluster import COMMAND_TIMEOUT_S, Record
 
 # Its upload keeps a holder inside `close` for long enough to be killed there.
@@ -92,7 +93,7 @@ def increment_file(path: Path, report: Report) -> None:
     lock = os.open(path if is_self_locked else lock_path, os.O_RDWR | os.O_CREAT)
     set_lock(lock, fcntl.LOCK_EX)
     descriptor = lock if path.name == "lockf" else os.open(path, os.O_RDWR)
-    value = decode_counter(os.pread(descriptor, 2 * COUNTER_BYTES, 0))
+    value = decode_counter(read_descriptor(descriptor, 0, 2 * COUNTER_BYTES))
     content, temporary_path = encode_counter(value + 1), f"{path}.new"
     if path.name in ("flock", "rewrite", "foreign", "rename"):
         os.close(descriptor)
