@@ -94,7 +94,10 @@ pub use lock::{NodeLock, VolumeFence};
 pub use namespace::WriteOptions;
 pub use progress::ProgressSnapshot;
 pub use protection::PurgeSummary;
-pub use read::{File, OpenOptions, Preload, PrivateCache, ReadStream, has_same_content};
+pub use read::{
+    File, OpenOptions, Preload, PrivateCache, ReadStream, compute_download_concurrency,
+    has_same_content,
+};
 pub use seeds::SeedResolver;
 pub use sequence::Splice;
 pub use snapshots::{Difference, RestorationSummary};

@@ -69,6 +69,37 @@ impl Client {
         expect_reply!(self.query(&path.volume, query).await?, Reply::Entry(entry) => entry)
     }
 
+    /// Fails before an upload if the commit at `path` would be refused for its current entry. Returns
+    /// the attributes for an input that has none: it keeps the mode of the file that it replaces.
+    pub async fn check_destination(
+        &self,
+        path: &RemotePath,
+        condition: Condition,
+    ) -> Result<Attributes> {
+        let current = match self.stat(path).await {
+            Err(Error::Index(IndexError::NotFound(_))) => None,
+            result => Some(result?),
+        };
+        let (text, actual) = (path.to_string(), current.as_ref().map(|entry| entry.version));
+        Err(Error::from(match condition {
+            Condition::Absent if actual.is_some() => IndexError::AlreadyExists(text),
+            Condition::Version(expected) if actual != Some(expected) => {
+                IndexError::VersionMismatch { path: text, expected, actual }
+            }
+            _ if current.as_ref().is_some_and(Entry::is_directory) => {
+                IndexError::IsADirectory(text)
+            }
+            _ => {
+                // The reply above has told the client the level.
+                if self.network().get_feature_level() >= FeatureLevel::LEVEL_3 {
+                    self.check_change(path).await?;
+                }
+                let mode = current.filter(Entry::is_file).map(|file| file.mode);
+                return Ok(Attributes { mode, ..Attributes::default() });
+            }
+        }))
+    }
+
     /// Lists the entries of `directory`, and their descendants if `is_recursive`, in key order.
     ///
     /// Each page of up to 1,000 entries is one linearizable read, fetched when it is needed.

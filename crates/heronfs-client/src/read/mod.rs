@@ -46,6 +46,15 @@ const ELECTION_PREFETCH_DELAY: Duration = Duration::from_millis(30);
 /// The prefetch continues for this long after the answer, until the read has taken over.
 const ELECTION_PREFETCH_LINGER: Duration = Duration::from_millis(100);
 
+const MAX_CONCURRENT_FILES: usize = 128;
+/// A download holds its file and its directory, and may connect to 6 holders.
+const DESCRIPTORS_PER_FILE: usize = 8;
+
+/// Returns the number of concurrent downloads that the limit on open files allows.
+pub fn compute_download_concurrency() -> usize {
+    (ControlPool::get_connection_limit() / DESCRIPTORS_PER_FILE).clamp(1, MAX_CONCURRENT_FILES)
+}
+
 /// Selects what [`Client::open`] and [`Client::read`] read.
 #[derive(Clone, Debug)]
 pub struct OpenOptions {

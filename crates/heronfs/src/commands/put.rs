@@ -8,9 +8,8 @@ use std::path::Path;
 
 use anyhow::{Context as _, bail, ensure};
 use clap::Args;
-use heronfs_client::{Client, Error, StoredContent, Upload, WriteOptions};
-use heronfs_proto::FeatureLevel;
-use heronfs_proto::index::{Attributes, Condition, Entry, IndexError, VersionId};
+use heronfs_client::{Client, StoredContent, Upload, WriteOptions};
+use heronfs_proto::index::{Attributes, Condition, Entry, VersionId};
 use heronfs_proto::path::RemotePath;
 
 use crate::context::Context;
@@ -88,35 +87,6 @@ impl Arguments {
     }
 }
 
-/// Fails before the upload if the commit at `remote` would be refused for its current entry. Returns
-/// the attributes for an input that has none: it keeps the mode of the file that it replaces.
-async fn check_destination(
-    client: &Client,
-    remote: &RemotePath,
-    condition: Condition,
-) -> Result<Attributes, Error> {
-    let current = match client.stat(remote).await {
-        Err(Error::Index(IndexError::NotFound(_))) => None,
-        result => Some(result?),
-    };
-    let (path, actual) = (remote.to_string(), current.as_ref().map(|entry| entry.version));
-    Err(Error::from(match condition {
-        Condition::Absent if actual.is_some() => IndexError::AlreadyExists(path),
-        Condition::Version(expected) if actual != Some(expected) => {
-            IndexError::VersionMismatch { path, expected, actual }
-        }
-        _ if current.as_ref().is_some_and(Entry::is_directory) => IndexError::IsADirectory(path),
-        _ => {
-            // The reply above has told the client the level.
-            if client.network().get_feature_level() >= FeatureLevel::LEVEL_3 {
-                client.check_change(remote).await?;
-            }
-            let mode = current.filter(Entry::is_file).map(|file| file.mode);
-            return Ok(Attributes { mode, ..Attributes::default() });
-        }
-    }))
-}
-
 async fn commit_content(
     arguments: &Arguments,
     client: &Client,
@@ -170,7 +140,7 @@ async fn put_file(
     let mut attributes = Attributes::default();
     let is_large = expected_bytes.is_none_or(|byte_count| byte_count >= MIN_CHECKED_BYTES);
     if arguments.get_condition() != Condition::Always || name.is_none() || is_large {
-        attributes = check_destination(client, &remote, arguments.get_condition()).await?;
+        attributes = client.check_destination(&remote, arguments.get_condition()).await?;
     }
     let progress = TransferProgress::start(client, expected_bytes);
     let upload = start_upload(arguments, client, &remote, expected_bytes);
@@ -192,7 +162,7 @@ async fn put_output(
     let client = &context.connect().await?;
     // The command may run for hours, and may not be repeatable.
     client.check_writable(&remote.volume).await?;
-    let attributes = check_destination(client, &remote, arguments.get_condition()).await?;
+    let attributes = client.check_destination(&remote, arguments.get_condition()).await?;
     let store = async |output| {
         let upload = start_upload(arguments, client, &remote, None);
         let content = upload.finish_with_file(output).await?;

@@ -7,22 +7,12 @@ use std::path::Path;
 use anyhow::Context as _;
 use bytes::Bytes;
 use heronfs_client::{Client, OpenOptions, PERMISSION_BITS};
-use heronfs_net::ControlPool;
 use heronfs_proto::index::{Entry, EntryKind};
 use heronfs_proto::path::RemotePath;
 use tokio::task::spawn_blocking;
 
 use super::LocalDirectory;
 use super::parallel_copy::{WRITEBACK_BYTES, copy_content_in_parallel};
-
-const MAX_CONCURRENT_FILES: usize = 128;
-/// A download holds its file and its directory, and may connect to 6 holders.
-const DESCRIPTORS_PER_FILE: usize = 8;
-
-/// Returns the number of concurrent downloads that the limit on open files allows.
-pub fn compute_concurrency() -> usize {
-    (ControlPool::get_connection_limit() / DESCRIPTORS_PER_FILE).clamp(1, MAX_CONCURRENT_FILES)
-}
 
 /// Runs `operation`, which writes `local`, on a blocking thread.
 pub(super) async fn write_locally<T: Send + 'static>(

@@ -11,8 +11,9 @@ mod summary;
 
 pub use command_output::store_command_output;
 pub use destination::{Destination, get_parent};
-pub use download::{compute_concurrency, copy_content, download_file, write_blocks};
+pub use download::{copy_content, download_file, write_blocks};
 pub use engine::{Direction, TransferOptions, TreeTransfer};
+pub use heronfs_client::compute_download_concurrency as compute_concurrency;
 pub use local_directory::LocalDirectory;
 pub use replacement::follow_replacements;
 pub use summary::{ItemOutcome, TransferSummary, isolate_unavailable_file};

@@ -15,7 +15,8 @@ use heronfs_proto::index::Entry;
 use heronfs_proto::path::RemotePath;
 use heronfs_proto::{CHUNKS_PER_SEGMENT, ChunkSize};
 
-use super::download::{compute_concurrency, write_blocks, write_locally};
+use super::compute_concurrency;
+use super::download::{write_blocks, write_locally};
 
 /// The holders of this many segments fill a link of 25 times their own.
 const MAX_STREAM_COUNT: u64 = 8;
