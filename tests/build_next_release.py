@@ -77,6 +77,7 @@ EDITS = [
 
 def read_sources() -> dict[str, bytes]:
     patterns = ["Cargo.*", "*.md", ".cargo/*", "crates/**/*", "harness/**/*"]
+    patterns += ["python/Cargo.toml", "python/src/*"]
     paths = (path for pattern in patterns for path in REPOSITORY.glob(pattern) if path.is_file())
     return {str(path.relative_to(REPOSITORY)): path.read_bytes() for path in paths}
 

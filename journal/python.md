@@ -1,0 +1,54 @@
+# The Python package
+
+Analysis jobs run in containers without FUSE, and each needed an S3 endpoint, a port and keys. The package is the client library behind fsspec.
+[docs/python.md](../docs/python.md) has its behavior.
+
+## Fork
+
+A data loader forks its workers from a process that has already listed the dataset. The usual remedy is a new runtime and a new client in the child. Reading the
+client and its dependencies showed that this leaves global state that is wrong there:
+
+| state | effect in the child |
+|---|---|
+| The free list of block buffers, the stream rate, the IDs of `thread_local` | A lock that another thread held at the fork is never released. |
+| The wait queues of `parking_lot`, in which tokio's idle threads are listed | They point into the stacks of threads that do not exist, which glibc reuses. |
+| `rand::rng()` of the forking thread | It is not reseeded, so all workers would draw the same request IDs. |
+
+| option | verdict |
+|---|---|
+| Stop the threads before each fork, and reseed after it | Not built. It delays every fork, cannot stop a blocking thread in `getaddrinfo`, and each new global variable of any dependency can break it. |
+| Shut the runtime down before a fork | Not built. It would end the parent's uploads. |
+| A helper process for each worker | Not built. It costs a copy of each byte, and a protocol. |
+| **Load another copy of the library in the child,** from a `memfd` | Chosen. Only glibc is shared, and that handles `fork`. The parent does nothing. |
+
+The objects that the child has inherited are never dropped, because their destructors would deregister sockets from the parent's epoll instance. The child
+therefore keeps the parent's descriptors open, so a peer sees the end of such a connection only when the child has ended too.
+
+## When a writer commits
+
+fsspec's own files commit in `close`, and call that from `__exit__` and `__del__`. Overriding those two covers only `with fs.open(path, "wb")`. `fsspec.open`, `TextIOWrapper`,
+`GzipFile` and pandas call a plain `close` when their block fails.
+
+| option | verdict |
+|---|---|
+| Discard in `close` if an `__exit__` is on the stack | It misses the wrappers that are written in C, and `finally: close()`. |
+| Discard if an exception is being handled, and return | A false acknowledgement. |
+| The same, and raise `OSError` | It replaces the caller's exception, also a `KeyboardInterrupt`. |
+| **The same, and raise that exception again** | Chosen. In `__exit__` and `finally` nothing changes for the caller. The cost: `except E: file.close()` fails, and needs `commit`. |
+
+A collected `TextIOWrapper` also calls `close`, but first `_dealloc_warn`, which discards. `fs.open(compression=...)` of fsspec never closes the file under the compressor and relies
+on its finalizer, so the writer owns the compressor.
+
+## What fsspec's defaults would have broken
+
+- `isfile`, `isdir`, `walk` and so `find` and `glob` take any `OSError` for absence, so an outage would give an empty dataset. Zarr fills a chunk that is not found, so a
+  missing credential file must not be a `FileNotFoundError` either.
+- Its read caches would serve bytes beyond the lease. The reader has no buffer in Python; the native module keeps one block, and checks the lease for each call.
+- `cat_ranges` opens the file for each range, and could mix versions.
+- Its blocking methods leave their coroutine running after Ctrl-C, so an interrupted `rm` would continue in a notebook.
+- `mv("d/*", "d/")` copies each file onto itself and then removes it.
+
+## The event loop
+
+Zarr needs coroutines. `pyo3-async-runtimes` completes each future from a thread that takes the GIL, which a computing thread gives up only every 5 ms, and which is unsafe during the
+exit of the interpreter. Here tasks append to a queue whose socket the loop polls. A call on an open file runs its future on the calling thread.

@@ -1,0 +1,288 @@
+//! The client, with the settings of the command.
+
+use std::ffi::OsString;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::SystemTime;
+
+use futures::{TryStreamExt, future};
+use heronfs_client::{
+    Attributes, Client, Condition, Credential, Error, OpenOptions, RemotePath, RemoveMode, Result,
+    VersionId, WriteOptions, compute_download_concurrency,
+};
+use heronfs_config::{GlobalArguments, Settings, create_seed_resolver};
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+use pyo3::pybacked::PyBackedBytes;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::conversion::{EntryInfo, build_exception, parse_path};
+use crate::operation::Operation;
+use crate::reader::{Content, Reader};
+use crate::runtime::{ProcessLocal, block_on};
+use crate::upload::PythonUpload;
+
+/// Directory leases save a round trip for each file, but cost the leader a session. So a job that opens
+/// only a few files has none.
+const MIN_CALLS_FOR_LEASES: u64 = 32;
+
+pyo3::import_exception!(heronfs.errors, ConfigurationError);
+
+pub async fn acquire_permit(permits: Arc<Semaphore>) -> OwnedSemaphorePermit {
+    permits.acquire_owned().await.expect("the semaphore is never closed")
+}
+
+fn build_configuration_error(cause: impl ToString) -> PyErr {
+    ConfigurationError::new_err(cause.to_string())
+}
+
+/// Completes `arguments`, the common options of the command, from the environment and the file.
+fn load_settings(arguments: Vec<OsString>) -> PyResult<Settings> {
+    use clap::{Args, Command, FromArgMatches};
+    let arguments = GlobalArguments::augment_args(Command::new("heronfs").no_binary_name(true))
+        .try_get_matches_from(arguments)
+        .and_then(|matches| GlobalArguments::from_arg_matches(&matches))
+        .map_err(|error| {
+            let text = error.to_string();
+            build_configuration_error(
+                text.lines().next().unwrap_or_default().trim_start_matches("error: "),
+            )
+        })?;
+    arguments.resolve_settings().map_err(build_configuration_error)
+}
+
+fn build_write_options(is_exclusive: bool) -> WriteOptions {
+    let condition = if is_exclusive { Condition::Absent } else { Condition::Always };
+    WriteOptions { condition, ..WriteOptions::default() }
+}
+
+fn open_local_file(path: &Path) -> Result<(File, u64)> {
+    let result = File::open(path).and_then(|file| Ok((file.metadata()?.len(), file)));
+    let (length, file) =
+        result.map_err(|cause| Error::from_io(format!("cannot open {}", path.display()), cause))?;
+    Ok((file, length))
+}
+
+#[derive(Clone)]
+struct ClientState {
+    client: Client,
+    /// fsspec starts over a thousand transfers at once, and each needs connections.
+    transfer_permits: Arc<Semaphore>,
+}
+
+/// A connection to a cluster.
+#[pyclass(frozen, name = "Client", module = "heronfs._native")]
+pub struct PythonClient {
+    state: ProcessLocal<ClientState>,
+    call_count: AtomicU64,
+    /// Set if the credential expires soon.
+    #[pyo3(get)]
+    expiry_warning: Option<String>,
+}
+
+impl PythonClient {
+    /// Returns the operation that `call` performs on `path`.
+    fn build_operation<T, Call>(
+        &self,
+        path: &str,
+        call: impl FnOnce(ClientState, RemotePath) -> Call,
+    ) -> PyResult<Operation>
+    where
+        T: for<'py> IntoPyObject<'py> + Send + 'static,
+        Call: Future<Output = Result<T>> + Send + 'static,
+    {
+        let (state, path) = (self.state.get_value()?, parse_path(path)?);
+        if self.call_count.fetch_add(1, Ordering::Relaxed) == MIN_CALLS_FOR_LEASES {
+            state.client.enable_directory_leases();
+        }
+        Ok(Operation::new(Some(&path), call(state.clone(), path.clone())))
+    }
+
+    /// Like [`Self::build_operation`], for a call that transfers or confirms content.
+    fn build_transfer<Call: Future<Output = Result<heronfs_client::Entry>> + Send + 'static>(
+        &self,
+        path: &str,
+        call: impl FnOnce(Client, RemotePath) -> Call + Send + 'static,
+    ) -> PyResult<Operation> {
+        self.build_operation(path, |state, path| async move {
+            let _permit = acquire_permit(state.transfer_permits).await;
+            Ok(call(state.client, path).await?.version.0)
+        })
+    }
+}
+
+#[pymethods]
+impl PythonClient {
+    #[new]
+    fn new(py: Python<'_>, arguments: Vec<OsString>) -> PyResult<Self> {
+        let settings = load_settings(arguments)?;
+        let credential_path = settings.get_credential_path().map_err(build_configuration_error)?;
+        let credential = Credential::load(credential_path).map_err(build_configuration_error)?;
+        let mut resolver =
+            create_seed_resolver(&settings.seeds).map_err(build_configuration_error)?;
+        if let Some(filter) = settings.log.clone() {
+            filter.install_logger(false);
+        }
+        let connect = async {
+            resolver.resolve_names(settings.get_timeout()).await?;
+            Client::with_seed_resolver(&credential, settings.build_client_config(), resolver)
+        };
+        let client =
+            block_on(py, false, connect)?.map_err(|error| build_exception(&error, None))?;
+        let transfer_permits = Arc::new(Semaphore::new(compute_download_concurrency()));
+        Ok(Self {
+            state: ProcessLocal::new(ClientState { client, transfer_permits }),
+            call_count: AtomicU64::new(0),
+            expiry_warning: credential.get_expiry_warning(SystemTime::now()),
+        })
+    }
+
+    fn close(&self, py: Python<'_>) -> PyResult<()> {
+        block_on(py, false, self.state.get_value()?.client.close())
+    }
+
+    fn list_volumes(&self) -> PyResult<Operation> {
+        let volumes = self.state.get_value()?.client.list_volumes();
+        let names = volumes.map_ok(|volume| volume.name.to_string());
+        Ok(Operation::new(None, names.try_collect::<Vec<_>>()))
+    }
+
+    fn get_info(&self, path: &str, version: Option<u64>) -> PyResult<Operation> {
+        self.build_operation(path, |ClientState { client, .. }, path| async move {
+            let entry = match version {
+                Some(version) => client.stat_version(&path, Some(VersionId(version))).await?,
+                None => client.stat(&path).await?,
+            };
+            Ok(EntryInfo(path, entry))
+        })
+    }
+
+    fn list_directory(&self, path: &str, is_recursive: bool) -> PyResult<Operation> {
+        self.build_operation(path, |ClientState { client, .. }, path| {
+            let entries = client.list(&path, is_recursive);
+            let infos = entries.map_ok(move |it| EntryInfo(path.with_path(it.path), it.entry));
+            infos.try_collect::<Vec<_>>()
+        })
+    }
+
+    fn open_file(&self, path: &str, version: Option<u64>) -> PyResult<Operation> {
+        self.build_operation(path, |state, path| async move {
+            let options = OpenOptions { version: version.map(VersionId), ..OpenOptions::default() };
+            let file = state.client.open(&path, options).await?;
+            let file = if version.is_some() { file.allow_retained_at_offsets() } else { file };
+            Ok(Reader::new(file, state.transfer_permits))
+        })
+    }
+
+    fn read_file(
+        &self,
+        path: &str,
+        start: u64,
+        end: Option<u64>,
+        version: Option<u64>,
+    ) -> PyResult<Operation> {
+        self.build_operation(path, |state, path| async move {
+            let permit = acquire_permit(state.transfer_permits).await;
+            let end = end.unwrap_or(u64::MAX).max(start);
+            let options = OpenOptions { version: version.map(VersionId), range: start..end };
+            let stream = state.client.read(&path, options).await?;
+            let length = end.min(stream.entry().size).saturating_sub(start);
+            Content::from_stream(path, stream, length, permit).await
+        })
+    }
+
+    fn start_upload(
+        &self,
+        path: &str,
+        is_exclusive: bool,
+        length: Option<u64>,
+    ) -> PyResult<Operation> {
+        self.build_operation(path, |ClientState { client, .. }, path| async move {
+            let mut options = build_write_options(is_exclusive);
+            options.attributes = client.check_destination(&path, options.condition).await?;
+            let upload = match length {
+                Some(length) => client.start_upload_with_length(&path.volume, length),
+                None => client.start_upload(&path.volume, 0),
+            };
+            Ok(PythonUpload::new(client, path, options, upload))
+        })
+    }
+
+    fn put_bytes(
+        &self,
+        path: &str,
+        data: PyBackedBytes,
+        is_exclusive: bool,
+    ) -> PyResult<Operation> {
+        self.build_transfer(path, move |client, path| async move {
+            let mut upload = client.start_upload_with_length(&path.volume, data.len() as u64);
+            upload.write(&data).await?;
+            client.commit(&path, upload.finish().await?, build_write_options(is_exclusive)).await
+        })
+    }
+
+    fn put_file(&self, path: &str, local_path: PathBuf, is_exclusive: bool) -> PyResult<Operation> {
+        self.build_transfer(path, move |client, path| async move {
+            let (file, length) = open_local_file(&local_path)?;
+            let content = client.start_upload(&path.volume, length).finish_with_file(file).await?;
+            let attributes = content.file_attributes.clone();
+            let options = WriteOptions { attributes, ..build_write_options(is_exclusive) };
+            client.commit(&path, content, options).await
+        })
+    }
+
+    fn append_file(&self, path: &str, local_path: PathBuf) -> PyResult<Operation> {
+        self.build_transfer(path, move |client, path| async move {
+            let (file, length) = open_local_file(&local_path)?;
+            let read_range = |range: std::ops::Range<u64>| {
+                let mut bytes = vec![0; (range.end - range.start) as usize];
+                future::ready(match file.read_exact_at(&mut bytes, range.start) {
+                    Ok(()) => Ok(bytes.into()),
+                    Err(cause) => Err(Error::from_io("cannot read the appended bytes", cause)),
+                })
+            };
+            client.append(&path, length, read_range, Attributes::default()).await
+        })
+    }
+
+    fn copy_file(&self, source: &str, path: &str) -> PyResult<Operation> {
+        let source = parse_path(source)?;
+        self.build_transfer(path, move |client, path| async move {
+            client.copy(&source, None, &path, WriteOptions::default()).await
+        })
+    }
+
+    fn create_directory(
+        &self,
+        path: &str,
+        is_exclusive: bool,
+        create_parents: bool,
+    ) -> PyResult<Operation> {
+        self.build_operation(path, |ClientState { client, .. }, path| async move {
+            let options = WriteOptions { create_parents, ..build_write_options(is_exclusive) };
+            Ok(client.create_directory(&path, options).await?.version.0)
+        })
+    }
+
+    fn rename_entry(&self, path: &str, destination: &str) -> PyResult<Operation> {
+        let destination = parse_path(destination)?;
+        self.build_operation(path, |ClientState { client, .. }, path| async move {
+            Ok(client.rename(&path, &destination, WriteOptions::default()).await?.version.0)
+        })
+    }
+
+    fn remove_entry(&self, path: &str, scope: &str) -> PyResult<Operation> {
+        let mode = match scope {
+            "single" => RemoveMode::Single,
+            "directory" => RemoveMode::EmptyDirectory,
+            "tree" => RemoveMode::Recursive,
+            _ => return Err(PyValueError::new_err(format!("{scope:?} is not a scope of removal"))),
+        };
+        self.build_operation(path, |ClientState { client, .. }, path| async move {
+            client.remove(&path, mode, Condition::Always).await
+        })
+    }
+}

@@ -1,0 +1,152 @@
+"""A file appears whole when `close` returns, or not at all."""
+
+import gc
+import gzip
+import io
+import os
+import pickle
+import random
+from concurrent.futures import ThreadPoolExecutor
+
+import fsspec
+import numpy
+import pandas
+import pytest
+
+# More than two chunks, so that peers have stored a part before the end.
+CONTENT = random.Random(1).randbytes(9 << 20)
+TEXT = CONTENT[:100_000].hex()
+
+OPENERS = {
+    "binary": lambda fs, path: fs.open(path, "wb"),
+    "append": lambda fs, path: fs.open(path, "ab"),
+    "text": lambda fs, path: fs.open(path, "w"),
+    "gzip": lambda fs, path: fs.open(path, "wb", compression="gzip"),
+    "gzip_text": lambda fs, path: fs.open(path, "w", compression="gzip"),
+    "buffered": lambda fs, path: io.BufferedWriter(fs.open(path, "wb")),
+    "url": lambda fs, path: fsspec.open(f"heronfs://{path}", "wb"),
+    "url_gzip_text": lambda fs, path: fsspec.open(f"heronfs://{path}", "w", compression="gzip"),
+}
+
+
+def write_content(file, kind):
+    file.write(TEXT if "text" in kind else CONTENT)
+    file.flush()
+
+
+@pytest.mark.parametrize("kind", OPENERS)
+def test_file_is_stored_at_close_and_not_before(cluster, fs, path, kind):
+    with OPENERS[kind](fs, path) as file:
+        write_content(file, kind)
+        assert not fs.exists(path)
+    stored = cluster.run("cat", f"/{path}").stdout
+    stored = gzip.decompress(stored) if "gzip" in kind else stored
+    assert stored == (TEXT.encode() if "text" in kind else CONTENT)
+
+
+@pytest.mark.parametrize("kind", OPENERS)
+@pytest.mark.parametrize("exception_type", [LookupError, KeyboardInterrupt])
+def test_exception_in_a_with_block_keeps_the_old_version(fs, path, kind, exception_type):
+    fs.pipe_file(path, b"old")
+    with pytest.raises(exception_type), OPENERS[kind](fs, path) as file:
+        write_content(file, kind)
+        raise exception_type
+    del file
+    gc.collect()
+    assert fs.cat_file(path) == b"old"
+
+
+@pytest.mark.parametrize("kind", [kind for kind in OPENERS if "url" not in kind])
+@pytest.mark.parametrize("is_in_cycle", [False, True])
+def test_collected_writer_stores_nothing_and_warns(fs, path, kind, is_in_cycle):
+    owner = [OPENERS[kind](fs, path)]
+    write_content(owner[0], kind)
+    owner.append(owner if is_in_cycle else None)
+    with pytest.warns(RuntimeWarning, match="never closed"):
+        del owner
+        gc.collect()
+    assert not fs.exists(path)
+
+
+def test_failed_export_of_pandas_stores_nothing(fs, path):
+    class Unprintable:
+        def __str__(self):
+            raise LookupError
+
+    with pytest.raises(LookupError):
+        pandas.Series([*range(1000), Unprintable()]).to_csv(f"heronfs://{path}", chunksize=10)
+    assert not fs.exists(path)
+
+
+def test_exception_handler_can_store_a_file(fs, directory):
+    earlier_file, refused_file = (fs.open(f"{directory}/{it}", "wb") for it in "ab")
+    try:
+        raise LookupError
+    except LookupError:
+        with fs.open(f"{directory}/c", "w") as file:
+            file.write("report")
+        earlier_file.commit()
+        with pytest.raises(LookupError, match="discarded"):
+            refused_file.close()
+    assert fs.cat(f"{directory}/*") == {f"{directory}/a": b"", f"{directory}/c": b"report"}
+
+
+def test_buffers_are_stored_as_they_were_at_the_write(cluster, fs, path):
+    array = numpy.frombuffer(CONTENT, "<u4").reshape(-1, 1024).copy()
+    with fs.open(path, "wb") as file:
+        assert file.write(array) == file.tell() == len(CONTENT)
+        array[:] = 0
+        with pytest.raises(TypeError):
+            file.write("text")
+        with pytest.raises(TypeError, match="pickle"):
+            pickle.dumps(file)
+    assert fs.cat_file(path) == CONTENT
+    assert file.version == cluster.get_entry(f"/{path}")["version"]
+
+
+def test_only_one_of_two_exclusive_writers_succeeds(fs, path):
+    first_file, second_file = fs.open(path, "xb"), fs.open(path, "xb")
+    first_file.write(b"first")
+    second_file.write(b"second")
+    first_file.close()
+    with pytest.raises(FileExistsError):
+        second_file.close()
+    assert fs.cat_file(path) == b"first"
+
+
+def test_concurrent_appends_are_each_stored_once(fs, path):
+    def append_line(index):
+        with fs.open(path, "a") as file:
+            print(index, file=file)
+
+    with ThreadPoolExecutor(4) as executor:
+        list(executor.map(append_line, range(12)))
+    assert sorted(map(int, fs.cat_file(path).split())) == list(range(12))
+
+
+def test_transaction_defers_its_files_and_discards_them_after_an_exception(fs, directory):
+    with fs.transaction:
+        fs.write_text(f"{directory}/stored", "text")
+        assert fs.ls(directory) == []
+    with pytest.raises(LookupError), fs.transaction:
+        fs.write_text(f"{directory}/discarded", "text")
+        raise LookupError
+    assert fs.cat(f"{directory}/*") == {f"{directory}/stored": b"text"}
+
+
+def test_put_keeps_the_mode_and_the_time_and_a_rewrite_keeps_the_mode(fs, path, tmp_path):
+    source = tmp_path / "file"
+    source.write_bytes(CONTENT)
+    source.chmod(0o750)
+    os.utime(source, (0, 1234))
+    fs.put(source, path)
+    assert (fs.modified(path).timestamp(), fs.cat_file(path)) == (1234, CONTENT)
+    fs.write_text(path, "text")
+    assert fs.info(path)["mode"] == 0o750
+
+
+def test_copy_reaches_another_volume(fs, directory, path):
+    fs.pipe({path: CONTENT, f"{directory}/sub/empty": b""})
+    copy = directory.replace("data", "other", 1)
+    fs.copy(directory, copy, recursive=True)
+    assert fs.cat(copy, recursive=True) == {f"{copy}/file": CONTENT, f"{copy}/sub/empty": b""}
