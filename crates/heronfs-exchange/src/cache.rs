@@ -5,8 +5,9 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
+use std::time::Duration;
 
-use heronfs_proto::{BLOCK_BYTES, BlobId};
+use heronfs_proto::{BLOCK_BYTES, BlobId, BootTime};
 
 use crate::block::{Block, BlockId};
 use crate::block_set::BlockSet;
@@ -16,6 +17,8 @@ const CAPACITY_BYTES: usize = 144 << 20;
 /// Blocks that nobody will read again give way to new ones at this size, because reusing their
 /// buffers costs less than the page faults of fresh memory.
 const REDUCED_CAPACITY_BYTES: usize = 16 << 20;
+/// A subscriber counts for this long after its last bitmap, because the next often follows it.
+const SUBSCRIBER_TIMEOUT: Duration = Duration::from_secs(6);
 /// The proof and the map entries of a block.
 const ENTRY_OVERHEAD_BYTES: usize = 512;
 
@@ -33,11 +36,24 @@ pub(crate) struct BlockCache {
     used_bytes: usize,
     is_reduced: bool,
     extra_bytes: usize,
+    shared_until: BootTime,
 }
 
 impl BlockCache {
     pub fn set_reduced(&mut self, is_reduced: bool) {
         self.is_reduced = is_reduced;
+    }
+
+    /// Records that another reader subscribes to `blob_id`. It counts only if blocks of that are here.
+    pub fn record_subscriber(&mut self, now: BootTime, blob_id: BlobId) {
+        if self.blobs.contains_key(&blob_id) {
+            self.shared_until = now + SUBSCRIBER_TIMEOUT;
+        }
+    }
+
+    /// Returns whether past blocks are worth more than the usual capacity.
+    pub fn has_subscriber(&self, now: BootTime) -> bool {
+        now < self.shared_until
     }
 
     /// Adds `block_count` blocks to the capacity, instead of the previous ones.

@@ -77,7 +77,8 @@ impl BlockProvider for Scheduler {
         Vec::new()
     }
 
-    fn read_bitmap(&mut self, _: BootTime, blob_id: BlobId, words: &mut [BitmapWord]) {
+    fn read_bitmap(&mut self, now: BootTime, blob_id: BlobId, words: &mut [BitmapWord]) {
+        self.cache_mut().record_subscriber(now, blob_id);
         self.add_available_blocks(blob_id, words);
     }
 

@@ -233,10 +233,41 @@ impl Scheduler {
             total_count -= stream.count_undelivered_blocks();
             stream.discard_read_ahead();
         }
-        // A peer keeps past blocks for readers that have yet to start, and a client for those it knows.
-        let is_shared =
-            self.is_cache() || self.blobs.values().any(|blob| !blob.reader_ids.is_empty());
         let free_count = max_count.saturating_sub(total_count.max(TOTAL_WINDOW_BLOCKS));
-        self.cache.set_extra_capacity(free_count * u64::from(is_shared));
+        self.cache.set_extra_capacity(free_count * u64::from(self.cache.has_subscriber(now)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use heronfs_proto::{BLOCK_BYTES, BlobId, ChunkSize, VolumeId};
+
+    use super::*;
+    use crate::{Block, BlockId, BlockProvider};
+
+    #[test]
+    fn peer_on_a_fast_link_keeps_further_past_blocks_only_for_a_recent_subscriber() {
+        let get_blob_id = |sequence| BlobId { volume_id: VolumeId(1), epoch: 0, sequence };
+        let get_time = |seconds| BootTime::ZERO + Duration::from_secs(seconds);
+        let mut scheduler = Scheduler::new(ChunkSize::DEFAULT, String::new(), 0);
+        scheduler.set_cache_address(([127, 0, 0, 1], 1).into());
+        scheduler.set_link_capacity(1_250_000_000);
+        (0..1000).for_each(|_| scheduler.window.holders.record_sample(0.000_5, false));
+        let data = Bytes::from(vec![0; BLOCK_BYTES]);
+        let keeps_256_mib = |scheduler: &mut Scheduler, seconds| {
+            scheduler.divide_budget(get_time(seconds));
+            let block_ids = (0..4096).map(|index| BlockId { blob_id: get_blob_id(0), index });
+            for block_id in block_ids.clone() {
+                let block = Block { data: data.clone(), leaf_count: 1, proof: Vec::new() };
+                scheduler.insert_block(get_time(seconds), block_id, block);
+            }
+            block_ids.into_iter().all(|block_id| scheduler.get_block(block_id).is_some())
+        };
+        assert!(!keeps_256_mib(&mut scheduler, 1));
+        scheduler.read_bitmap(get_time(1), get_blob_id(1), &mut []);
+        assert!(!keeps_256_mib(&mut scheduler, 2), "the subscriber reads another blob");
+        scheduler.read_bitmap(get_time(2), get_blob_id(0), &mut []);
+        assert_eq!([7, 8].map(|seconds| keeps_256_mib(&mut scheduler, seconds)), [true, false]);
     }
 }
