@@ -11,7 +11,6 @@ use futures::future::BoxFuture;
 use heronfs_memory::{get_memory_limit, release_free_buffers};
 use heronfs_net::ControlPool;
 use heronfs_proto::control::Holder;
-use heronfs_proto::read::ReaderMessage;
 use heronfs_proto::{BlobId, BootTime, Capability, SegmentId};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -19,6 +18,7 @@ use tokio::sync::{Notify, mpsc};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::block::{Block, BlockId, DeliveredBlock};
+use crate::outbox::Outbox;
 use crate::reply_queue::ReplyQueue;
 use crate::scheduler::{Extent, MAX_WINDOW_BLOCKS, Output, Scheduler, SourceId, StreamId};
 use crate::server::Backend;
@@ -73,7 +73,7 @@ pub(crate) struct SharedExchange {
 
 struct State {
     scheduler: Scheduler,
-    connections: BTreeMap<SourceId, (mpsc::UnboundedSender<ReaderMessage>, AbortOnDropHandle<()>)>,
+    connections: BTreeMap<SourceId, (Weak<Outbox>, AbortOnDropHandle<()>)>,
     /// The read-ahead bounds each channel. A stream that only fills the cache has none.
     streams: BTreeMap<StreamId, (Option<mpsc::UnboundedSender<StreamEvent>>, Locator)>,
     /// Taken when the listener starts.
@@ -271,10 +271,10 @@ impl SharedExchange {
         self: &Arc<Self>,
         update: impl FnOnce(&mut Scheduler, BootTime) -> T,
     ) -> T {
-        let state = &mut *self.state.lock();
+        let (mut state, mut outboxes) = (self.state.lock(), Vec::new());
         let result = update(&mut state.scheduler, BootTime::now());
         while let Some(output) = state.scheduler.poll_output() {
-            self.apply_output(state, output);
+            self.apply_output(&mut state, output, &mut outboxes);
         }
         if let Some(deadline) = state.scheduler.poll_timeout()
             && state.timer_deadline.is_none_or(|current| deadline < current)
@@ -282,6 +282,8 @@ impl SharedExchange {
             state.timer_deadline = Some(deadline);
             self.timer_wakeup.notify_one();
         }
+        drop(state);
+        outboxes.iter().for_each(|outbox| outbox.send_messages());
         result
     }
 
@@ -293,18 +295,24 @@ impl SharedExchange {
         }
     }
 
-    fn apply_output(self: &Arc<Self>, state: &mut State, output: Output) {
+    /// Adds to `outboxes` one whose messages the caller must send.
+    fn apply_output(
+        self: &Arc<Self>,
+        state: &mut State,
+        output: Output,
+        outboxes: &mut Vec<Arc<Outbox>>,
+    ) {
         match output {
             Output::Connect(source_id, target) => {
-                let (sender, messages) = mpsc::unbounded_channel();
+                let outbox = Arc::new(Outbox::new());
+                let weak_outbox = Arc::downgrade(&outbox);
                 let (exchange, network) = (Arc::downgrade(self), self.pool.network().clone());
-                let task = run_source_connection(exchange, network, source_id, target, messages);
-                state.connections.insert(source_id, (sender, self.spawn_task(task)));
+                let task = run_source_connection(exchange, network, source_id, target, outbox);
+                state.connections.insert(source_id, (weak_outbox, self.spawn_task(task)));
             }
             Output::Send(source_id, message) => {
-                if let Some((sender, _)) = state.connections.get(&source_id) {
-                    let _ = sender.send(message);
-                }
+                let outbox = state.connections.get(&source_id).and_then(|(it, _)| it.upgrade());
+                outboxes.extend(outbox.filter(|outbox| outbox.queue_message(message)));
             }
             Output::Disconnect(source_id) => drop(state.connections.remove(&source_id)),
             Output::Locate { stream_id, segment_id, retry_count } => {

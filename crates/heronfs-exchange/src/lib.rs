@@ -10,6 +10,7 @@ mod block_receiver;
 mod block_set;
 mod cache;
 mod exchange;
+mod outbox;
 mod reply_queue;
 #[expect(missing_docs, reason = "exported only for the simulator")]
 mod scheduler;

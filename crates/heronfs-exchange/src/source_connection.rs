@@ -4,20 +4,17 @@
 use std::convert::Infallible;
 use std::io;
 use std::pin::pin;
-use std::sync::Weak;
+use std::sync::{Arc, Weak};
 use std::task::Poll;
 
-use heronfs_net::{
-    ConnectError, ConnectionKind, ConnectionReader, ConnectionWriter, FrameError, Network,
-};
+use heronfs_net::{ConnectError, ConnectionKind, ConnectionReader, FrameError, Network};
 use heronfs_proto::control::Target;
-use heronfs_proto::read::{MAX_QUEUED_BLOCKS, ReaderMessage, SourceMessage};
+use heronfs_proto::read::SourceMessage;
 use heronfs_proto::{BootTime, ChunkSize};
-use tokio::io::AsyncWriteExt;
-use tokio::sync::mpsc::UnboundedReceiver;
 
 use crate::block_receiver::BlockReceiver;
 use crate::exchange::SharedExchange;
+use crate::outbox::Outbox;
 use crate::scheduler::{ReceivedBlock, Scheduler, SourceId};
 
 /// Replies that have already arrived go to the scheduler together, up to this many.
@@ -47,17 +44,17 @@ struct SourceConnection {
     chunk_size: ChunkSize,
 }
 
-/// Connects to `target`, sends it `messages` and passes its replies to the scheduler.
+/// Connects to `target`, sends it the messages of `outbox` and passes its replies to the scheduler.
 pub(crate) async fn run_source_connection(
     exchange: Weak<SharedExchange>,
     network: Network,
     source_id: SourceId,
     target: Target,
-    messages: UnboundedReceiver<ReaderMessage>,
+    outbox: Arc<Outbox>,
 ) {
     let connection =
         SourceConnection { exchange, source_id, chunk_size: network.parameters().chunk_size };
-    let Err(error) = connection.exchange_messages(&network, target, messages).await;
+    let Err(error) = connection.exchange_messages(&network, target, outbox).await;
     tracing::debug!(address = %target.address, %error, "source connection ended");
     if let SourceError::Denied(cause) | SourceError::Frame(FrameError::Rejected(cause)) = &error
         && let Some(exchange) = connection.exchange.upgrade()
@@ -78,7 +75,7 @@ impl SourceConnection {
         &self,
         network: &Network,
         target: Target,
-        messages: UnboundedReceiver<ReaderMessage>,
+        outbox: Arc<Outbox>,
     ) -> Result<Infallible, SourceError> {
         let on_reachable = || self.update_scheduler(|it, _| it.handle_reachable(self.source_id));
         let connection = match target.peer_id {
@@ -98,7 +95,7 @@ impl SourceConnection {
         let (reader, writer) = connection.into_split();
         tokio::select! {
             biased;
-            result = send_messages(writer, messages) => Ok(result?),
+            error = outbox.run(writer) => Err(error.into()),
             result = self.receive_messages(reader) => result,
         }
     }
@@ -157,20 +154,4 @@ impl SourceConnection {
             });
         });
     }
-}
-
-async fn send_messages(
-    mut writer: ConnectionWriter,
-    mut messages: UnboundedReceiver<ReaderMessage>,
-) -> Result<Infallible, FrameError> {
-    let (mut batch, mut buffer) = (Vec::new(), Vec::new());
-    while messages.recv_many(&mut batch, MAX_QUEUED_BLOCKS).await > 0 {
-        buffer.clear();
-        for message in batch.drain(..) {
-            ConnectionWriter::encode_frame(&message, &mut buffer)?;
-        }
-        writer.write_all(&buffer).await?;
-        writer.flush().await?;
-    }
-    Err(FrameError::Closed)
 }
