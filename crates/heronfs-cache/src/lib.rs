@@ -12,6 +12,6 @@ mod record;
 mod server;
 mod shared_records;
 
-pub use client::{CacheError, CachedExchange, CachedStream, SourceStatistics};
+pub use client::{CacheError, CachedEvent, CachedExchange, CachedStream, Cipher, SourceStatistics};
 pub use protocol::CacheStatus;
 pub use server::{CacheConfig, DiskAccess, Host, HostCache, Requester};

@@ -1,5 +1,5 @@
 //! A block with its proof, in the form that both cache files and the local socket use. The server
-//! can therefore send a hit with `sendfile`, without reading it.
+//! can therefore pass a hit on without parsing it.
 
 use std::ops::Range;
 
@@ -29,19 +29,20 @@ pub(crate) fn encode_header(block: &Block) -> Header {
     header
 }
 
-/// Returns the block with `header` and `data`, or `None` if they do not form a record.
-pub(crate) fn decode_block(header: &Header, data: Bytes) -> Option<Block> {
+/// Returns the length of the data that `header` states, and its block without that data.
+pub(crate) fn decode_header(header: &Header) -> Option<(usize, Block)> {
     let mut header = &header[..];
     let (length, leaf_count) = (header.get_u32_le() as usize, header.get_u32_le());
     let proof_length = usize::from(header.get_u8());
     let proof = header.as_chunks().0.get(..proof_length)?.iter().copied().map(Hash).collect();
-    let is_valid = (1..=BLOCK_BYTES.min(data.len())).contains(&length);
-    is_valid.then(|| Block { data: data.slice(..length), leaf_count, proof })
+    let block = Block { data: Bytes::new(), leaf_count, proof };
+    (1..=BLOCK_BYTES).contains(&length).then_some((length, block))
 }
 
 /// Returns the block of the first record of `input`, or `None` if it is malformed.
 pub(crate) fn decode_record(input: &Bytes) -> Option<Block> {
-    decode_block(input.first_chunk()?, input.slice(HEADER_BYTES..))
+    let (length, block) = decode_header(input.first_chunk()?)?;
+    Some(Block { data: input.slice_ref(input[HEADER_BYTES..].get(..length)?), ..block })
 }
 
 /// Returns whether `block` has the length and the hash of the one at `index` of `extent`.
@@ -51,9 +52,20 @@ pub(crate) fn verify_block(
     index: u32,
     chunk_size: ChunkSize,
 ) -> bool {
+    verify_data(&block.data, block, extent, index, chunk_size)
+}
+
+/// Like [`verify_block`], with `data` instead of that of `block`.
+pub(crate) fn verify_data(
+    data: &[u8],
+    block: &Block,
+    extent: &Extent,
+    index: u32,
+    chunk_size: ChunkSize,
+) -> bool {
     let (block_hash, leaf_index) =
-        (hash_block(index.into(), &block.data), index % chunk_size.block_count());
-    block.data.len() == count_data_bytes(extent, &(index..index + 1))
+        (hash_block(index.into(), data), index % chunk_size.block_count());
+    data.len() == count_data_bytes(extent, &(index..index + 1))
         && evaluate_proof(block_hash, leaf_index, block.leaf_count, &block.proof)
             == Some(extent.chunk_hashes[get_hash_index(extent, index, chunk_size)])
 }

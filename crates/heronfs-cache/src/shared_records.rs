@@ -1,10 +1,13 @@
-//! Passes the fetched blocks of one long stream through shared memory. A socket would allocate,
+//! Passes the blocks of one long stream through shared memory. A socket would allocate,
 //! zero and free a page for every 4 KiB. The client copies each record before it verifies it.
 
 use std::collections::VecDeque;
+use std::fs::File;
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
+use std::ops::Range;
 use std::os::fd::AsFd;
+use std::sync::Arc;
 
 use heronfs_exchange::DeliveredBlock;
 use heronfs_memory::SharedMemory;
@@ -30,12 +33,11 @@ pub(crate) fn get_slot_offset(slot: u8) -> usize {
 
 /// The server's end.
 pub(crate) struct SharedRecordWriter {
-    memory: SharedMemory,
+    memory: Arc<SharedMemory>,
     /// The most recently freed is last, so that a stream touches only as many as it needs at once.
     free_slots: Vec<u8>,
     /// Each with the number of blocks that the client has received once it has copied that slot.
     used_slots: VecDeque<(u64, u8)>,
-    block_count: u64,
 }
 
 impl SharedRecordWriter {
@@ -54,30 +56,53 @@ impl SharedRecordWriter {
         };
         socket.async_io(Interest::WRITABLE, send_descriptor).await?;
         let free_slots = (0..SLOT_COUNT).rev().collect();
-        Ok(Some(Self { memory, free_slots, used_slots: VecDeque::new(), block_count: 0 }))
+        Ok(Some(Self { memory: memory.into(), free_slots, used_slots: VecDeque::new() }))
     }
 
-    /// Returns the slots of `blocks`, which end at the stream's block `end`, or `None` if the socket
-    /// must carry them. The client has copied the first `received_count` blocks.
-    pub fn write_blocks(
+    /// Returns slots for `block_count` blocks that end at the stream's block `end`, or `None` if the
+    /// socket must carry them. The client has copied the first `received_count` blocks.
+    pub fn allocate_slots(
         &mut self,
-        blocks: &[DeliveredBlock],
+        block_count: usize,
         end: u64,
         received_count: u64,
-    ) -> Option<Vec<u8>> {
+    ) -> Option<Slots> {
         while let Some((_, slot)) = self.used_slots.pop_front_if(|it| it.0 <= received_count) {
             self.free_slots.push(slot);
         }
-        self.block_count += blocks.len() as u64;
-        let free_count = self.free_slots.len().checked_sub(blocks.len());
-        let slots =
-            self.free_slots.split_off(free_count.filter(|_| self.block_count > UNSHARED_BLOCKS)?);
-        for (&slot, DeliveredBlock { block, .. }) in slots.iter().zip(blocks) {
-            self.memory.write_bytes(get_slot_offset(slot), &encode_header(block))?;
-            self.memory.write_bytes(get_slot_offset(slot) + HEADER_BYTES, &block.data)?;
-            self.used_slots.push_back((end, slot));
+        let free_count = self.free_slots.len().checked_sub(block_count);
+        let indexes = self.free_slots.split_off(free_count.filter(|_| end > UNSHARED_BLOCKS)?);
+        self.used_slots.extend(indexes.iter().map(|&slot| (end, slot)));
+        Some(Slots { memory: self.memory.clone(), indexes })
+    }
+}
+
+/// The slots of one batch.
+pub(crate) struct Slots {
+    memory: Arc<SharedMemory>,
+    indexes: Vec<u8>,
+}
+
+impl Slots {
+    /// Writes the record of one of `blocks` to each slot, and returns their indexes.
+    pub fn write_blocks(self, blocks: &[DeliveredBlock]) -> Vec<u8> {
+        for (&slot, DeliveredBlock { block, .. }) in self.indexes.iter().zip(blocks) {
+            let offset = get_slot_offset(slot);
+            (self.memory.write_bytes(offset, &encode_header(block)))
+                .and_then(|()| self.memory.write_bytes(offset + HEADER_BYTES, &block.data))
+                .expect("a record fits in its slot");
         }
-        Some(slots)
+        self.indexes
+    }
+
+    /// Like [`Self::write_blocks`], for the records in `range` of a cache `file`.
+    pub fn write_records(self, file: &File, range: Range<u64>) -> io::Result<Vec<u8>> {
+        let starts = range.clone().step_by(RECORD_BYTES);
+        let ranges = self.indexes.iter().zip(starts).map(|(&slot, start)| {
+            let (offset, length) = (get_slot_offset(slot), (range.end - start) as usize);
+            offset..offset + length.min(RECORD_BYTES)
+        });
+        self.memory.write_from_file(ranges, file, range.start).map(|()| self.indexes)
     }
 }
 
@@ -113,11 +138,8 @@ mod tests {
         let mut write_block = |end: u64, received_count| {
             let block =
                 Block { data: end.to_le_bytes().to_vec().into(), leaf_count: 1, proof: Vec::new() };
-            writer.write_blocks(
-                &[DeliveredBlock { block, origin: Origin::Cache }],
-                end,
-                received_count,
-            )
+            let slots = writer.allocate_slots(1, end, received_count)?;
+            Some(slots.write_blocks(&[DeliveredBlock { block, origin: Origin::Cache }]))
         };
         assert!((1..=UNSHARED_BLOCKS).all(|end| write_block(end, 0).is_none()));
         let ends = 1000..1000 + u64::from(SLOT_COUNT);

@@ -6,12 +6,14 @@
 
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, MAX_TAG_LEN, Nonce, UnboundKey};
 use aws_lc_rs::cipher::{
     AES_256, EncryptingKey, EncryptionContext, StreamingEncryptingKey, UnboundCipherKey,
 };
 use bytes::Bytes;
+use heronfs_cache::Cipher;
 use heronfs_memory::BlockBuffer;
 use heronfs_proto::BLOCK_BYTES;
 use heronfs_proto::index::BlobKey;
@@ -72,6 +74,12 @@ fn encrypt_block_with_ctr(key: &BlobKey, block_index: u64, block: &mut [u8]) {
     let (key, context) = build_ctr_arguments(key, block_index, 0);
     let result = EncryptingKey::ctr(key).and_then(|key| key.less_safe_encrypt(block, context));
     result.expect(VALID_ARGUMENTS);
+}
+
+/// Returns the function that decrypts the blocks of the blob of `key` in place. In counter mode, that is
+/// the same as their encryption.
+pub(crate) fn create_cipher(key: BlobKey) -> Cipher {
+    Arc::new(move |block_index, block| encrypt_block(&key, block_index.into(), block))
 }
 
 /// Returns `range` of the plaintext of the verified, stored block `block_index`. Without a `key`, the

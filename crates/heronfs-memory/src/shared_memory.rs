@@ -3,7 +3,8 @@
 
 use std::fs::File;
 use std::io;
-use std::os::fd::OwnedFd;
+use std::ops::Range;
+use std::os::fd::{AsRawFd, OwnedFd};
 
 use memmap2::{MmapOptions, MmapRaw};
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, fcntl_get_seals, memfd_create};
@@ -43,6 +44,28 @@ impl SharedMemory {
         Some(())
     }
 
+    /// Fills `ranges` in turn from `file` at `file_offset`. Fails if the file ends before that, or a
+    /// range exceeds the memory.
+    pub fn write_from_file(
+        &self,
+        ranges: impl Iterator<Item = Range<usize>>,
+        file: &File,
+        file_offset: u64,
+    ) -> io::Result<()> {
+        let build_vector = |range: Range<usize>| {
+            let iov_base = self.locate_bytes(range.start, range.len())?.cast();
+            Some(libc::iovec { iov_base, iov_len: range.len() })
+        };
+        let vectors: Vec<_> =
+            ranges.map(build_vector).collect::<Option<_>>().ok_or(io::ErrorKind::InvalidInput)?;
+        let (count, offset) = (vectors.len() as libc::c_int, file_offset.cast_signed());
+        // SAFETY: each vector is a mapped range, to which no reference exists.
+        let result = unsafe { libc::preadv(file.as_raw_fd(), vectors.as_ptr(), count, offset) };
+        let read_bytes = usize::try_from(result).map_err(|_| io::Error::last_os_error())?;
+        let is_complete = read_bytes == vectors.iter().map(|vector| vector.iov_len).sum();
+        is_complete.then_some(()).ok_or(io::ErrorKind::UnexpectedEof.into())
+    }
+
     /// Fills `buffer` from `offset`. Returns `None` if that exceeds the memory.
     pub fn read_bytes(&self, offset: usize, buffer: &mut [u8]) -> Option<()> {
         let source = self.locate_bytes(offset, buffer.len())?;
@@ -55,6 +78,22 @@ impl SharedMemory {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn ranges_are_filled_from_a_file_unless_it_or_the_memory_is_too_short() {
+        let (memory, _) = SharedMemory::create(8).unwrap();
+        let file = File::from(memfd_create("test", MemfdFlags::empty()).unwrap());
+        rustix::io::write(&file, b"abcdef").unwrap();
+        let write_ranges = |ranges: [Range<usize>; 2], file_offset| {
+            memory.write_from_file(ranges.into_iter(), &file, file_offset).map_err(|it| it.kind())
+        };
+        assert_eq!(write_ranges([5..8, 0..2], 1), Ok(()));
+        let mut buffer = [0; 8];
+        memory.read_bytes(0, &mut buffer).unwrap();
+        assert_eq!(&buffer, b"ef\0\0\0bcd");
+        assert_eq!(write_ranges([5..8, 0..2], 2), Err(io::ErrorKind::UnexpectedEof));
+        assert_eq!(write_ranges([6..9, 0..2], 0), Err(io::ErrorKind::InvalidInput));
+    }
 
     #[test]
     fn other_end_can_neither_shrink_the_memory_nor_cause_an_access_beyond_it() {

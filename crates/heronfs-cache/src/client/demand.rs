@@ -1,12 +1,13 @@
 //! What the consumer of a stream has asked for and not yet received. A transfer can resume from it
 //! on another connection, or on the client's own exchange.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use heronfs_exchange::Extent;
-use heronfs_proto::{BootTime, Capability, ChunkSize};
+use heronfs_proto::{BlobId, BootTime, Capability, ChunkSize};
 
+use super::Cipher;
 use crate::extent::slice_extent;
 use crate::protocol::Limits;
 
@@ -20,6 +21,8 @@ pub(super) struct Demand {
     pub extents: VecDeque<Extent>,
     /// The number of extents before those.
     pub finished_extent_count: usize,
+    /// Those of the blobs whose blocks are decrypted on their arrival.
+    pub ciphers: BTreeMap<BlobId, Cipher>,
     pub limits: Limits,
     pub received_count: u64,
     pub consumed_count: u64,

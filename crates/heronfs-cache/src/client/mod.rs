@@ -18,7 +18,7 @@ use heronfs_proto::{BlobId, Capability, ChunkSize};
 use parking_lot::Mutex;
 
 use self::connector::Connector;
-pub use self::stream::{CachedStream, SourceStatistics};
+pub use self::stream::{CachedEvent, CachedStream, Cipher, SourceStatistics};
 use crate::protocol::{Reply, Request, read_frame, write_frame};
 use crate::{CacheStatus, HostCache};
 

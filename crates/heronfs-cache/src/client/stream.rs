@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use heronfs_exchange::{
     BlockStream, DeliveredBlock, Extent, Locator, MAX_READ_AHEAD_BLOCKS, StreamEvent,
 };
-use heronfs_proto::Capability;
+use heronfs_proto::{BlobId, Capability};
 use tokio::sync::{mpsc, watch};
 
 use super::SharedState;
@@ -33,6 +33,24 @@ pub struct SourceStatistics {
     pub stall_time: Duration,
 }
 
+/// Decrypts in place the block of one blob that has the given index.
+pub type Cipher = Arc<dyn Fn(u32, &mut [u8]) + Send + Sync>;
+
+/// What a [`CachedStream`] yields.
+#[derive(Debug)]
+pub struct CachedEvent {
+    /// Its blocks are verified.
+    pub event: StreamEvent,
+    /// Whether the [`Cipher`] of their blob has been applied to the blocks of `event`.
+    pub is_decrypted: bool,
+}
+
+impl From<StreamEvent> for CachedEvent {
+    fn from(event: StreamEvent) -> Self {
+        Self { event, is_decrypted: false }
+    }
+}
+
 /// Like a [`BlockStream`], which it becomes if the cache is absent or fails.
 pub struct CachedStream {
     shared: Arc<SharedState>,
@@ -45,7 +63,7 @@ enum Route {
     /// A prefetch has no `events`. The limits of `demand` bound them.
     Cache {
         demand: watch::Sender<Demand>,
-        events: Option<mpsc::UnboundedReceiver<StreamEvent>>,
+        events: Option<mpsc::UnboundedReceiver<CachedEvent>>,
     },
 }
 
@@ -83,6 +101,17 @@ impl CachedStream {
             Route::Cache { demand, .. } => {
                 demand.send_modify(|demand| demand.extents.push_back(extent))
             }
+        }
+    }
+
+    /// Lets the stream apply `cipher` to the blocks of `blob_id` that nothing else keeps, on the core
+    /// that verifies them.
+    pub fn set_cipher(&self, blob_id: BlobId, cipher: Cipher) {
+        if let Route::Cache { demand, .. } = &self.route {
+            demand.send_if_modified(|demand| {
+                demand.ciphers.insert(blob_id, cipher);
+                false
+            });
         }
     }
 
@@ -126,13 +155,13 @@ impl CachedStream {
     }
 
     /// Returns the next event, or `None` for a prefetch. This is cancel safe.
-    pub async fn receive_event(&mut self) -> Option<StreamEvent> {
+    pub async fn receive_event(&mut self) -> Option<CachedEvent> {
         let waiting_since = *self.waiting_since.get_or_insert_with(Instant::now);
         let event = match &mut self.route {
-            Route::Direct(stream) => stream.receive_event().await?,
+            Route::Direct(stream) => stream.receive_event().await?.into(),
             Route::Cache { events, .. } => events.as_mut()?.recv().await?,
         };
-        if let StreamEvent::Blocks(blocks) = &event {
+        if let StreamEvent::Blocks(blocks) = &event.event {
             self.waiting_since = None;
             self.record_statistics(blocks, waiting_since.elapsed());
         }

@@ -26,7 +26,7 @@ use tokio::time::{Instant, timeout_at};
 use self::records::{copy_records, receive_records, verify_records};
 use super::connector::Dial;
 use super::demand::{Demand, Forwarded};
-use super::{SharedState, describe_unexpected_reply};
+use super::{CachedEvent, SharedState, describe_unexpected_reply};
 use crate::protocol::{
     INITIAL_PUSHED_EXTENTS, MAX_BATCH_BLOCKS, MAX_PUSHED_EXTENTS, Reply, Request, encode_frame,
     read_frame,
@@ -56,6 +56,7 @@ type MemoryCell = OnceLock<Arc<SharedMemory>>;
 struct Batch {
     extent: Extent,
     origins: Vec<Origin>,
+    is_decrypted: bool,
     verification: BoxFuture<'static, Option<Vec<Block>>>,
 }
 
@@ -65,7 +66,7 @@ pub(super) struct Transfer {
     pub locator: Locator,
     pub demand: watch::Sender<Demand>,
     /// `None` for a prefetch.
-    pub events: Option<mpsc::UnboundedSender<StreamEvent>>,
+    pub events: Option<mpsc::UnboundedSender<CachedEvent>>,
 }
 
 /// Completes if `socket` ends before its next byte, which it does not consume.
@@ -224,44 +225,61 @@ impl Transfer {
             }
             let (extent, origins, slots) =
                 self.receive_batch_header(reader, position, memory).await?;
-            let expected = extent.clone();
+            let cipher = self.demand.borrow().ciphers.get(&extent.segment_id.blob_id).cloned();
+            let cipher = cipher.filter(|_| !self.keeps_blocks());
+            let (expected, is_decrypted, is_shared) =
+                (extent.clone(), cipher.is_some(), slots.is_some());
             let mut verification = match slots.zip(memory.get().cloned()) {
                 Some((slots, memory)) => async move {
-                    verify_records(copy_records(&memory, &slots, &expected), &expected, chunk_size)
+                    let records = copy_records(&memory, &slots, &expected);
+                    verify_records(records, &expected, chunk_size, cipher)
                 }
                 .boxed(),
                 None => {
                     let silence_timeout = self.get_timeout(SILENCE_TIMEOUT);
                     let records =
                         receive_records(reader.as_ref(), &extent, silence_timeout).await?;
-                    async move { verify_records(records.into_iter().map(Some), &expected, chunk_size) }.boxed()
+                    let records = records.into_iter().map(Some);
+                    async move { verify_records(records, &expected, chunk_size, cipher) }.boxed()
                 }
             };
             (*used_at, position) = (BootTime::now(), position + origins.len() as u64);
-            // Full batches can arrive faster than one core can hash them.
+            // Full batches can arrive faster than one core can hash them. The latest task stays on this
+            // worker, and other workers get the earlier ones.
             if origins.len() == MAX_BATCH_BLOCKS {
                 verification = tokio::spawn(verification).map(Result::unwrap_or_default).boxed();
             }
-            let _ = batches.send(Batch { extent, origins, verification });
-            tokio::task::yield_now().await;
+            let _ = batches.send(Batch { extent, origins, is_decrypted, verification });
+            if !is_shared {
+                tokio::task::yield_now().await;
+            }
         }
+    }
+
+    /// Returns whether the blocks enter the exchange's cache, which has only stored bytes. The next small
+    /// read probably needs the same block.
+    fn keeps_blocks(&self) -> bool {
+        self.events.is_none() || !Scheduler::is_long_stream(self.block_count)
     }
 
     /// Returns the extent of the first batch that fails verification.
     async fn deliver_batches(&self, mut batches: mpsc::UnboundedReceiver<Batch>) -> Extent {
-        while let Some(Batch { extent, origins, verification }) = batches.recv().await {
+        while let Some(Batch { extent, origins, is_decrypted, verification }) = batches.recv().await
+        {
             let Some(blocks) = verification.await else { return extent };
             let (block_count, chunk_size) = (blocks.len() as u32, self.shared.chunk_size);
             self.demand.send_modify(|demand| demand.record_blocks(block_count, chunk_size));
-            // The next small read probably needs the same block.
-            if self.events.is_none() || !Scheduler::is_long_stream(self.block_count) {
+            if self.keeps_blocks() {
                 let blob_id = extent.segment_id.blob_id;
                 let block_ids = extent.blocks.map(|index| BlockId { blob_id, index });
                 self.shared.exchange.insert_blocks(block_ids.zip(blocks.iter().cloned()));
             }
             let blocks = blocks.into_iter().zip(origins);
             let blocks = blocks.map(|(block, origin)| DeliveredBlock { block, origin });
-            self.send_event(StreamEvent::Blocks(blocks.collect()));
+            self.send_event(CachedEvent {
+                event: StreamEvent::Blocks(blocks.collect()),
+                is_decrypted,
+            });
         }
         std::future::pending().await
     }
@@ -285,7 +303,7 @@ impl Transfer {
                 }
                 Reply::Heartbeat { has_progressed: true, .. } => {
                     deadline = Instant::now() + stall_timeout;
-                    self.send_event(StreamEvent::Progress);
+                    self.send_event(StreamEvent::Progress.into());
                 }
                 Reply::Heartbeat { .. } => {}
                 Reply::SharedMemory if memory.get().is_none() => {
@@ -315,7 +333,7 @@ impl Transfer {
         Ok((extent.ok_or_else(|| describe_unexpected_reply(&reply))?, origins.clone(), slots))
     }
 
-    fn send_event(&self, event: StreamEvent) {
+    fn send_event(&self, event: CachedEvent) {
         if let Some(events) = &self.events {
             let _ = events.send(event);
         }
@@ -336,7 +354,7 @@ impl Transfer {
                     if let StreamEvent::Blocks(blocks) = &event {
                         sent_count += blocks.len() as u64;
                     }
-                    self.send_event(event);
+                    self.send_event(event.into());
                     continue;
                 }
             }

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use heronfs_cache::{CacheConfig, CachedExchange, CachedStream, Host, HostCache};
+use heronfs_cache::{CacheConfig, CachedEvent, CachedExchange, CachedStream, Host, HostCache};
 use heronfs_exchange::{BlockServer, Exchange, ExchangeConfig, Locator, Origin, StreamEvent};
 use heronfs_net::{Connection, ControlPool, Credential, Network, NewCluster, create_cluster};
 use heronfs_proto::control::Holder;
@@ -33,6 +33,8 @@ pub struct Read {
     pub capability: Capability,
     pub blob: Blob,
     pub first_block: u32,
+    /// The stream has the blocks this many times, so that it can be longer than a segment.
+    pub pass_count: usize,
     /// Without it the reader stands for another host, which holders refer to the cache.
     pub uses_cache: bool,
     /// The read is that of `cache warm`.
@@ -182,25 +184,35 @@ pub fn open_stream(read: &Read, locator: Locator) -> CachedStream {
         exchange.start_warming();
     }
     let extent = read.blob.build_extent(read.first_block, read.capability.clone());
-    let stream = exchange.open_stream(extent.blocks.len() as u64, false, locator);
-    stream.push_extent(extent);
+    let stream =
+        exchange.open_stream((extent.blocks.len() * read.pass_count) as u64, false, locator);
+    stream.set_cipher(read.blob.id, Arc::new(apply_cipher));
+    (0..read.pass_count).for_each(|_| stream.push_extent(extent.clone()));
     stream
+}
+
+/// Stands for the cipher of a blob. It is its own inverse.
+fn apply_cipher(block_index: u32, block: &mut [u8]) {
+    block[0] ^= block_index as u8 | 0x80;
 }
 
 /// Reads until the end, or until there is no progress for [`READ_TIMEOUT`]. Panics on a wrong byte,
 /// and if the read takes over [`CONDITION_TIMEOUT`] without the consumer's own time.
 async fn run_read(read: Read, volume: Volume) -> ReadResult {
     let mut stream = open_stream(&read, volume.create_locator());
-    let Read { blob, first_block, read_ahead_count, batch_time, .. } = read;
-    let mut expected = blob.content[first_block as usize * BLOCK_BYTES..].chunks(BLOCK_BYTES);
+    let Read { blob, first_block, pass_count, read_ahead_count, batch_time, .. } = read;
+    let blocks =
+        Vec::from_iter(blob.content.chunks(BLOCK_BYTES).zip(0..).skip(first_block as usize));
+    let mut expected = blocks.repeat(pass_count).into_iter();
     let mut origins = Vec::new();
     let mut deadline = BootTime::now() + CONDITION_TIMEOUT;
     while expected.len() > 0 {
         stream.advance(origins.len() as u64, read_ahead_count);
         let receive_blocks = async {
             loop {
-                match stream.receive_event().await.unwrap() {
-                    StreamEvent::Blocks(blocks) => return Some(blocks),
+                let CachedEvent { event, is_decrypted } = stream.receive_event().await.unwrap();
+                match event {
+                    StreamEvent::Blocks(blocks) => return Some((blocks, is_decrypted)),
                     StreamEvent::Progress => return None,
                     StreamEvent::Denied(_) => {}
                 }
@@ -208,10 +220,14 @@ async fn run_read(read: Read, volume: Volume) -> ReadResult {
         };
         let Ok(blocks) = timeout(READ_TIMEOUT, receive_blocks).await else { break };
         assert!(BootTime::now() < deadline, "a read has waited for over {CONDITION_TIMEOUT:?}");
-        let Some(blocks) = blocks else { continue };
+        let Some((blocks, is_decrypted)) = blocks else { continue };
         for delivered in blocks {
-            let (index, is_equal) = (origins.len(), expected.next() == Some(&delivered.block.data));
-            assert!(is_equal, "block {index} after {first_block} of {} is wrong", blob.id);
+            let (mut data, (expected_data, index)) =
+                (delivered.block.data.to_vec(), expected.next().unwrap());
+            if is_decrypted {
+                apply_cipher(index, &mut data);
+            }
+            assert!(data == expected_data, "block {index} of {} is wrong", blob.id);
             origins.push(delivered.origin);
         }
         deadline += batch_time;

@@ -153,7 +153,7 @@ fn slow_first_read_of_the_disk_does_not_delay_the_start_of_a_stream() {
             let mut stream = open_stream(&read, heronfs_cache::Host::create_locator(&volume));
             let started_at = BootTime::now();
             stream.advance(0, MAX_READ_AHEAD_BLOCKS);
-            while !matches!(stream.receive_event().await, Some(StreamEvent::Blocks(_))) {}
+            while !matches!(stream.receive_event().await.unwrap().event, StreamEvent::Blocks(_)) {}
             let delay = BootTime::now() - started_at;
             assert!(delay <= LINK_TIME * 5, "the first block of read {read_index} took {delay:?}");
             tokio::time::sleep(Duration::from_secs(1)).await;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use futures::FutureExt;
+use heronfs_cache::CachedEvent;
 use heronfs_exchange::{Locator, MAX_READ_AHEAD_BLOCKS, Origin, StreamEvent};
 use heronfs_proto::{Access, BootTime, GrantRemoval, Revocations};
 use tokio::time::{sleep, timeout};
@@ -23,7 +24,7 @@ fn paused_stream_takes_only_its_window_after_a_fallback() {
         sleep(Duration::from_secs(10)).await;
         let mut origins = Vec::new();
         while let Some(event) = stream.receive_event().now_or_never() {
-            if let Some(StreamEvent::Blocks(blocks)) = event {
+            if let Some(StreamEvent::Blocks(blocks)) = event.map(|it| it.event) {
                 origins.extend(blocks.iter().map(|delivered| delivered.origin));
             }
         }
@@ -44,7 +45,8 @@ fn client_leaves_a_peer_that_reaches_no_holder() {
         let mut stream = open_stream(&read, locator);
         stream.advance(0, MAX_READ_AHEAD_BLOCKS);
         let event = timeout(Duration::from_secs(3), stream.receive_event()).await;
-        let is_complete = matches!(event, Ok(Some(StreamEvent::Blocks(_))));
+        let is_complete =
+            matches!(event, Ok(Some(CachedEvent { event: StreamEvent::Blocks(_), .. })));
         ReadResult { origins: Vec::new(), is_complete }
     });
     assert!(scenario.cluster.finish_read(handle).is_complete, "no block has arrived in 3 s");
@@ -75,7 +77,7 @@ fn slow_stream_keeps_the_cache_after_the_end_of_its_first_capability() {
             stream.update_capability(&renewed);
         }
         let mut origins = Vec::new();
-        while let Ok(Some(StreamEvent::Blocks(blocks))) =
+        while let Ok(Some(CachedEvent { event: StreamEvent::Blocks(blocks), .. })) =
             timeout(Duration::from_secs(1), stream.receive_event()).await
         {
             origins.extend(blocks.iter().map(|delivered| delivered.origin));

@@ -46,13 +46,16 @@ struct Scenario {
     /// The state of the index, which every change advances.
     sequence: u64,
     reads: Vec<PendingRead>,
+    /// That of each random read.
+    pass_count: usize,
 }
 
 impl Scenario {
     fn new(seed: u64) -> Self {
         let (rng, cluster) = (ChaCha8Rng::seed_from_u64(seed), Cluster::start());
         let user = cluster.credentials.admin.issue(Role::User, "user-0").unwrap();
-        let mut scenario = Self { rng, cluster, user, sequence: 0, reads: Vec::new() };
+        let mut scenario =
+            Self { rng, cluster, user, sequence: 0, reads: Vec::new(), pass_count: 1 };
         (0..FILE_COUNT).for_each(|file_index| scenario.replace_file(file_index));
         scenario
     }
@@ -69,6 +72,7 @@ impl Scenario {
             capability: self.cluster.issue_capability(&self.user, &blob, self.sequence),
             blob,
             first_block: 0,
+            pass_count: 1,
             uses_cache: true,
             is_warming: false,
             read_ahead_count: MAX_READ_AHEAD_BLOCKS,
@@ -81,6 +85,7 @@ impl Scenario {
         let first_block = self.rng.random_range(..blob.count_blocks());
         Some(Read {
             first_block: first_block * u32::from(self.rng.random_bool(0.3)),
+            pass_count: self.pass_count,
             uses_cache: self.rng.random_bool(0.8),
             read_ahead_count: 1 << self.rng.random_range(2..8),
             batch_time: self.draw_duration(13),
@@ -246,12 +251,22 @@ fn warming_waits_for_a_peer_that_pauses_before_its_greeting_or_during_the_stream
 
 #[test]
 fn reads_are_right_and_complete_with_a_warm_cache_under_random_faults() {
+    check_random_faults(1);
+}
+
+/// Only the blocks after the first 256 of a stream pass through the shared memory.
+#[test]
+fn long_streams_are_right_and_complete_under_random_faults() {
+    check_random_faults(8);
+}
+
+fn check_random_faults(pass_count: usize) {
     let seed_count =
         std::env::var("SEED_COUNT").map_or(DEFAULT_SEED_COUNT, |it| it.parse().unwrap());
     let mut block_counts = [0; 3];
     for seed in 0..seed_count {
         println!("seed {seed}");
-        let mut scenario = Scenario::new(seed);
+        let mut scenario = Scenario { pass_count, ..Scenario::new(seed) };
         for origin in scenario.run_faults() {
             block_counts[match origin {
                 Origin::Cache => 0,
@@ -315,4 +330,21 @@ fn read_ahead_on_a_slow_link_continues_while_the_consumer_pauses() {
     let (_handle, resumed_at) = (scenario.cluster.start_read(read), BootTime::now() + batch_time);
     scenario.cluster.run_until("the pause ends", |_| BootTime::now() >= resumed_at);
     assert!(scenario.is_read_from_cache(&blob));
+}
+
+#[test]
+fn hits_between_misses_pass_through_the_shared_memory_without_a_fallback() {
+    // The last of the 176 blocks is short.
+    let (mut scenario, blob) = (Scenario::new(0), Blob::new(1000, (11 << 20) - 1000));
+    scenario.cluster.volume.0.lock().files.insert(0, blob.clone());
+    let read = scenario.describe_whole_read(blob);
+    let warming = Read { first_block: 96, is_warming: true, ..read.clone() };
+    let handle = scenario.cluster.start_read(warming);
+    assert!(scenario.cluster.finish_read(handle).is_complete);
+    let released_at = BootTime::now() + Duration::from_secs(10);
+    scenario.cluster.run_until("the memory is released", |_| BootTime::now() >= released_at);
+    let handle = scenario.cluster.start_read(Read { pass_count: 3, ..read });
+    let ReadResult { origins, is_complete } = scenario.cluster.finish_read(handle);
+    assert!(is_complete);
+    assert!(origins.chunks(176).all(|pass| pass[96..] == [Origin::Cache; 80]), "{origins:?}");
 }

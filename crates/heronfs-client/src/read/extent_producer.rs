@@ -12,7 +12,7 @@ use heronfs_proto::index::BlobKey;
 use heronfs_proto::{BLOCK_BYTES, ChunkId};
 
 use super::file::PinnedVersion;
-use crate::encryption::decrypt_block;
+use crate::encryption::{create_cipher, decrypt_block};
 use crate::{Client, Result};
 
 const BLOCK_LENGTH: u64 = BLOCK_BYTES as u64;
@@ -133,11 +133,11 @@ impl ExtentProducer {
     }
 
     /// Consumes the next block, which is `block`, and returns the plaintext of its part in the range.
-    pub fn deliver_block(&mut self, block: &Bytes) -> Bytes {
+    pub fn deliver_block(&mut self, block: &Bytes, is_decrypted: bool) -> Bytes {
         let extent = self.pushed.front().expect("the block was pushed");
         let (key, block_index) = (extent.key.clone(), extent.stored_offset / BLOCK_LENGTH);
         let range = self.consume_block().expect("the block was pushed");
-        decrypt_block(key.as_ref(), block_index, block, range)
+        decrypt_block(key.as_ref().filter(|_| !is_decrypted), block_index, block, range)
     }
 
     /// Consumes the next block and returns the part of it that is in the range, or `None` if no
@@ -176,6 +176,9 @@ impl ExtentProducer {
             result => result?,
         };
 
+        if let Some(key) = &key {
+            self.blocks.set_cipher(blob_id, create_cipher(key.clone()));
+        }
         let position = self.unpushed[0].start;
         self.unpushed[0].start += end - start;
         self.unpushed.pop_front_if(|range| range.is_empty());

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use heronfs_cache::CachedEvent;
 use heronfs_exchange::{MAX_READ_AHEAD_BLOCKS, StreamEvent};
 use heronfs_proto::BootTime;
 use heronfs_proto::index::{Entry, VersionStatus};
@@ -103,13 +104,16 @@ impl ReadStream {
             let wait_started_at = BootTime::now();
             self.start_fetching().await?;
             match timeout_at(step_end, self.producer.blocks.receive_event()).await {
-                Ok(Some(StreamEvent::Blocks(blocks))) => {
-                    for delivered in blocks {
-                        self.ready.push_back(self.producer.deliver_block(&delivered.block.data));
+                Ok(Some(CachedEvent { event, is_decrypted })) => match event {
+                    StreamEvent::Blocks(blocks) => {
+                        for delivered in blocks {
+                            let data = &delivered.block.data;
+                            self.ready.push_back(self.producer.deliver_block(data, is_decrypted));
+                        }
                     }
-                }
-                Ok(Some(StreamEvent::Denied(cause))) => denial = Some(cause),
-                Ok(Some(StreamEvent::Progress)) => waited = Duration::ZERO,
+                    StreamEvent::Denied(cause) => denial = Some(cause),
+                    StreamEvent::Progress => waited = Duration::ZERO,
+                },
                 Ok(None) | Err(_) => {
                     waited += WAIT_STEP;
                     // One holder can be wrong, as by its clock, so the index decides. A renewal

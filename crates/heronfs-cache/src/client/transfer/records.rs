@@ -1,4 +1,4 @@
-//! Receives a batch of records into reused buffers, and verifies it.
+//! Receives a batch of records into reused buffers, verifies it and decrypts it.
 
 use std::io::{self, IoSliceMut};
 use std::time::Duration;
@@ -10,8 +10,9 @@ use heronfs_proto::{BLOCK_BYTES, ChunkSize};
 use tokio::net::UnixStream;
 use tokio::time::timeout;
 
+use crate::client::Cipher;
 use crate::extent::count_data_bytes;
-use crate::record::{HEADER_BYTES, Header, decode_block, verify_block};
+use crate::record::{HEADER_BYTES, Header, decode_header, verify_data};
 use crate::shared_records::get_slot_offset;
 
 /// An unverified block.
@@ -28,8 +29,8 @@ impl Record {
     }
 }
 
-/// Copies the records of the blocks of `extent` from their `slots`. Each is then hashed while the
-/// processor's cache has it.
+/// Copies the records of the blocks of `extent` from their `slots`. Each is then hashed and decrypted
+/// while the processor's cache has it.
 pub(super) fn copy_records(
     memory: &SharedMemory,
     slots: &[u8],
@@ -67,20 +68,26 @@ pub(super) async fn receive_records(
     Ok(records)
 }
 
-/// Returns the blocks of `extent` from their `records`, if all have the hashes of the index.
+/// Returns the blocks of `extent` from their `records`, if all have the hashes of the index. With a
+/// `cipher`, their data is the plaintext.
 pub(super) fn verify_records(
     records: impl Iterator<Item = Option<Record>>,
     extent: &Extent,
     chunk_size: ChunkSize,
+    cipher: Option<Cipher>,
 ) -> Option<Vec<Block>> {
     let verify_record = |(record, index): (Option<Record>, u32)| {
-        let Record { header, buffer, length } = record?;
+        let Record { header, mut buffer, length } = record?;
+        let (_, block) = decode_header(&header).filter(|(stated, _)| *stated == length)?;
+        let data = &mut buffer.as_mut()[..length];
+        verify_data(data, &block, extent, index, chunk_size).then_some(())?;
+        cipher.iter().for_each(|decrypt| decrypt(index, data));
         // A cache counts a short block by its length, so it must not keep a whole buffer.
         let data = match length {
             BLOCK_BYTES => buffer.freeze(),
-            _ => Bytes::copy_from_slice(&buffer.as_ref()[..length]),
+            _ => Bytes::copy_from_slice(data),
         };
-        decode_block(&header, data).filter(|block| verify_block(block, extent, index, chunk_size))
+        Some(Block { data, ..block })
     };
     records.zip(extent.blocks.clone()).map(verify_record).collect()
 }

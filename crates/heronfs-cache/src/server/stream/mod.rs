@@ -120,7 +120,8 @@ pub(super) async fn serve_stream(
         fetch,
         has_progressed: AtomicBool::new(false),
     };
-    let mut sender = Sender { stream: &stream, writer, shared_records };
+    let mut sender =
+        Sender::new(&stream, writer, shared_records, cache.exchange.prepare_runtime(block_count));
     let result = tokio::select! {
         biased;
         result = stream.receive_requests(reader) => result,

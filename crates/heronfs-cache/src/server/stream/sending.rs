@@ -1,14 +1,19 @@
-//! Sends the runs of a stream in order: a stored one with `sendfile`, and a fetched one through memory.
+//! Sends the runs of a stream in order: through the shared memory, or else through the socket.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io::{self, IoSlice};
+use std::pin::{Pin, pin};
 use std::sync::atomic::Ordering;
+use std::task::Poll;
 use std::time::Duration;
 
 use heronfs_exchange::{BlockId, BlockStream, DeliveredBlock, Extent, Origin};
 use heronfs_proto::BootTime;
 use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::unix::WriteHalf;
+use tokio::runtime::Handle;
+use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
 use super::preparation::{PreparedRun, Refetch};
@@ -17,17 +22,36 @@ use crate::extent::count_data_bytes;
 use crate::protocol::{IDLE_TIMEOUT, MAX_BATCH_BLOCKS, Reply, encode_frame, write_frame};
 use crate::record::{count_record_bytes, encode_header};
 use crate::server::disk_read::StoredRun;
-use crate::shared_records::SharedRecordWriter;
+use crate::shared_records::{SharedRecordWriter, Slots};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
+/// One core copies 2.5 GB/s from the page cache. So a batch that follows another within this time is
+/// copied by a worker, and up to this many at once. A slower stream saves those wake-ups.
+const MAX_PARALLEL_INTERVAL: Duration = Duration::from_millis(1);
+const MAX_PENDING_COPIES: usize = 8;
 
 pub(super) struct Sender<'a, 'socket> {
-    pub stream: &'a Stream<'a>,
-    pub writer: &'a mut WriteHalf<'socket>,
-    pub shared_records: Option<SharedRecordWriter>,
+    stream: &'a Stream<'a>,
+    writer: &'a mut WriteHalf<'socket>,
+    shared_records: Option<SharedRecordWriter>,
+    workers: &'a Handle,
+    /// The copies to the shared memory, each with its reply. Those precede any other reply.
+    pending_copies: VecDeque<JoinHandle<io::Result<Reply>>>,
+    /// When the latest copy has started.
+    copied_at: BootTime,
 }
 
-impl Sender<'_, '_> {
+impl<'a, 'socket> Sender<'a, 'socket> {
+    pub(super) fn new(
+        stream: &'a Stream<'a>,
+        writer: &'a mut WriteHalf<'socket>,
+        shared_records: Option<SharedRecordWriter>,
+        workers: &'a Handle,
+    ) -> Self {
+        let (pending_copies, copied_at) = Default::default();
+        Self { stream, writer, shared_records, workers, pending_copies, copied_at }
+    }
+
     pub(super) async fn send_runs(&mut self) -> io::Result<Infallible> {
         let stream = self.stream;
         loop {
@@ -60,6 +84,10 @@ impl Sender<'_, '_> {
     /// Waits until a block is due and `is_ready` holds.
     async fn wait_until_sendable(&mut self, is_ready: impl Fn(&State) -> bool) -> io::Result<()> {
         let stream = self.stream;
+        let is_sendable = |state: &State| state.count_due_blocks() > 0 && is_ready(state);
+        if self.finish_copies_during(pin!(stream.wait_until(is_sendable))).await?.is_some() {
+            return Ok(());
+        }
         let mut received_count = None;
         while stream.state.borrow().count_due_blocks() == 0 {
             // The stream ends once its read-ahead has stopped arriving.
@@ -67,9 +95,6 @@ impl Sender<'_, '_> {
                 return Err(io::ErrorKind::TimedOut.into());
             }
             let _ = timeout(IDLE_TIMEOUT, stream.wait_until(|it| it.count_due_blocks() > 0)).await;
-        }
-        if is_ready(&stream.state.borrow()) {
-            return Ok(());
         }
         self.send_heartbeats_during(&stream.fetch, stream.wait_until(is_ready)).await
     }
@@ -80,7 +105,10 @@ impl Sender<'_, '_> {
         fetch: &BlockStream,
         future: impl Future<Output = T>,
     ) -> io::Result<T> {
-        let (mut future, mut received_count) = (std::pin::pin!(future), None);
+        let (mut future, mut received_count) = (pin!(future), None);
+        if let Some(output) = self.finish_copies_during(future.as_mut()).await? {
+            return Ok(output);
+        }
         loop {
             if let Ok(output) = timeout(HEARTBEAT_INTERVAL, &mut future).await {
                 return Ok(output);
@@ -91,6 +119,44 @@ impl Sender<'_, '_> {
                 Reply::Heartbeat { has_progressed, is_unreachable: fetch.is_unreachable() };
             timeout(IDLE_TIMEOUT, write_frame(self.writer, &heartbeat)).await??;
         }
+    }
+
+    /// Sends the replies of the pending copies until `future` is ready. Returns `None` if they end first.
+    async fn finish_copies_during<T>(
+        &mut self,
+        mut future: Pin<&mut impl Future<Output = T>>,
+    ) -> io::Result<Option<T>> {
+        loop {
+            match (futures::poll!(future.as_mut()), self.pending_copies.len()) {
+                (Poll::Ready(output), _) => return Ok(Some(output)),
+                (Poll::Pending, 0) => return Ok(None),
+                (Poll::Pending, count) => self.finish_copies(count - 1).await?,
+            }
+        }
+    }
+
+    /// Sends the replies of the oldest pending copies, until at most `max_count` remain.
+    async fn finish_copies(&mut self, max_count: usize) -> io::Result<()> {
+        for copy in self.pending_copies.drain(..self.pending_copies.len().saturating_sub(max_count))
+        {
+            timeout(IDLE_TIMEOUT, write_frame(self.writer, &copy.await??)).await??;
+        }
+        Ok(())
+    }
+
+    /// Sends a batch whose records `copy` writes to the shared memory. It returns their slots.
+    async fn send_shared_batch(
+        &mut self,
+        origins: Vec<Origin>,
+        copy: impl FnOnce() -> io::Result<Vec<u8>> + Send + 'static,
+    ) -> io::Result<()> {
+        let copy = async move { copy().map(|slots| Reply::SharedBlocks { origins, slots }) };
+        let previous_at = std::mem::replace(&mut self.copied_at, BootTime::now());
+        if self.pending_copies.is_empty() && self.copied_at - previous_at > MAX_PARALLEL_INTERVAL {
+            return write_frame(self.writer, &copy.await?).await;
+        }
+        self.pending_copies.push_back(self.workers.spawn(copy));
+        self.finish_copies(MAX_PENDING_COPIES).await
     }
 
     /// Removes the next due blocks from `extent`, at most `max_count`, and returns how many.
@@ -117,7 +183,7 @@ impl Sender<'_, '_> {
                 Vec::from_iter(state.fetched_blocks.drain(..block_count))
             });
             stream.advance_fetch();
-            timeout(IDLE_TIMEOUT, self.send_blocks(&blocks)).await??;
+            timeout(IDLE_TIMEOUT, self.send_blocks(blocks)).await??;
         }
         Ok(())
     }
@@ -143,7 +209,7 @@ impl Sender<'_, '_> {
             let identify_block =
                 |(index, it): (_, &DeliveredBlock)| (BlockId { blob_id, index }, it.block.clone());
             stream.admit_blocks(&Vec::from_iter((start..).zip(&blocks).map(identify_block))).await;
-            timeout(IDLE_TIMEOUT, self.send_blocks(&blocks)).await??;
+            timeout(IDLE_TIMEOUT, self.send_blocks(blocks)).await??;
         }
         Ok(())
     }
@@ -164,6 +230,12 @@ impl Sender<'_, '_> {
         Ok(())
     }
 
+    /// Returns slots for the latest batch, which has `block_count` blocks.
+    fn allocate_slots(&mut self, block_count: usize) -> Option<Slots> {
+        let State { sent_count, limits, .. } = *self.stream.state.borrow();
+        self.shared_records.as_mut()?.allocate_slots(block_count, sent_count, limits.received_count)
+    }
+
     /// Sends the first `length` bytes of `run`, which are `block_count` records, and removes them.
     async fn send_records(
         &mut self,
@@ -171,9 +243,17 @@ impl Sender<'_, '_> {
         block_count: usize,
         length: usize,
     ) -> io::Result<()> {
-        write_frame(self.writer, &Reply::Blocks(vec![Origin::Cache; block_count])).await?;
-        let (socket, offset) = (self.writer.as_ref(), &mut run.range.start);
+        let (origins, offset) = (vec![Origin::Cache; block_count], &mut run.range.start);
         let end = *offset + length as u64;
+        if let Some(slots) = self.allocate_slots(block_count) {
+            let (file, range) = (run.file.clone(), std::mem::replace(offset, end)..end);
+            return self
+                .send_shared_batch(origins, move || slots.write_records(&file, range))
+                .await;
+        }
+        self.finish_copies(0).await?;
+        write_frame(self.writer, &Reply::Blocks(origins)).await?;
+        let socket = self.writer.as_ref();
         while let length @ 1.. = (end - *offset) as usize {
             let send_file = || Ok(rustix::fs::sendfile(socket, &*run.file, Some(offset), length)?);
             if socket.async_io(Interest::WRITABLE, send_file).await? == 0 {
@@ -183,28 +263,23 @@ impl Sender<'_, '_> {
         Ok(())
     }
 
-    async fn send_blocks(&mut self, blocks: &[DeliveredBlock]) -> io::Result<()> {
-        for DeliveredBlock { block, origin } in blocks {
+    async fn send_blocks(&mut self, blocks: Vec<DeliveredBlock>) -> io::Result<()> {
+        for DeliveredBlock { block, origin } in &blocks {
             let counters = &mut *self.stream.cache.counters.lock();
             let is_hit = *origin == Origin::Cache;
             *(if is_hit { &mut counters.hit_bytes } else { &mut counters.miss_bytes }) +=
                 block.data.len() as u64;
         }
         let origins = blocks.iter().map(|each| each.origin).collect();
-        let (sent_count, received_count) = {
-            let state = self.stream.state.borrow();
-            (state.sent_count, state.limits.received_count)
-        };
-        let slots = (self.shared_records.as_mut())
-            .and_then(|records| records.write_blocks(blocks, sent_count, received_count));
-        if let Some(slots) = slots {
-            return write_frame(self.writer, &Reply::SharedBlocks { origins, slots }).await;
+        if let Some(slots) = self.allocate_slots(blocks.len()) {
+            return self.send_shared_batch(origins, move || Ok(slots.write_blocks(&blocks))).await;
         }
+        self.finish_copies(0).await?;
         let mut frame = Vec::new();
         encode_frame(&Reply::Blocks(origins), &mut frame);
         let headers: Vec<_> = blocks.iter().map(|each| encode_header(&each.block)).collect();
         let mut slices = vec![IoSlice::new(&frame)];
-        for (header, delivered) in headers.iter().zip(blocks) {
+        for (header, delivered) in headers.iter().zip(&blocks) {
             slices.extend([IoSlice::new(header), IoSlice::new(&delivered.block.data)]);
         }
         let mut remaining = slices.as_mut_slice();
