@@ -22,10 +22,6 @@ const MAX_GAP_FACTOR: u64 = 4;
 pub(super) const MAX_GAP_BYTES: u64 = 256 << 10;
 /// A read of this size at the start of a file begins a run at once. Smaller ones may be of a header.
 const MIN_STREAMING_READ_BYTES: u64 = 512 << 10;
-/// A scan has read this many holes of its caller's cache in ascending order.
-const MIN_HOLE_COUNT: u32 = 4;
-/// It continues across a gap of this many times the length that is worth a seek, since holes are random.
-const HOLE_GAP_FACTOR: u64 = 4;
 /// Strides that differ by no more than this are equal: formats put metadata between their records.
 const STRIDE_TOLERANCE_BYTES: u64 = 8 << 10;
 /// The bounds on the records that are fetched ahead of a strided reader.
@@ -64,31 +60,12 @@ pub(super) struct AccessPattern {
     /// The length at which an earlier run ended. Read-ahead stops there until a run passes it.
     expected_run_bytes: u64,
     stride: Stride,
-    /// The end of the last read, and the number of short cached gaps since a read of another kind.
-    last_end: u64,
-    hole_count: u32,
 }
 
 impl AccessPattern {
-    /// Returns the offset at which the read of `range` counts as starting. That is the end of the last
-    /// one, if a scan has taken the `cached_bytes` between them from its caller's cache, and streaming
-    /// them is faster than a seek for each hole.
-    pub fn find_scan_start(
-        &mut self,
-        range: &Range<u64>,
-        cached_bytes: u64,
-        get_seek_bytes: impl FnOnce() -> u64,
-    ) -> u64 {
-        let last_end = std::mem::replace(&mut self.last_end, range.end);
-        if last_end.abs_diff(range.start) <= MAX_GAP_BYTES && range.start <= last_end {
-            return range.start;
-        }
-        let gap_bytes = range.start.checked_sub(last_end).filter(|&gap| gap <= cached_bytes);
-        let factor = if self.hole_count < MIN_HOLE_COUNT { 1 } else { HOLE_GAP_FACTOR };
-        let is_hole = self.stride.repeat_count == 0
-            && gap_bytes.is_some_and(|gap_bytes| gap_bytes <= get_seek_bytes() * factor);
-        self.hole_count = if is_hole { self.hole_count.saturating_add(1) } else { 0 };
-        if self.hole_count < MIN_HOLE_COUNT { range.start } else { last_end }
+    /// Returns whether the last reads have had a constant stride.
+    pub fn is_strided(&self) -> bool {
+        self.stride.repeat_count > 0
     }
 
     pub fn record_read(&mut self, range: Range<u64>) -> Option<Prediction> {
@@ -218,26 +195,6 @@ mod tests {
         let (miss_count, unread_bytes) = replay_reads(offsets, MIB / 8);
         assert_eq!(miss_count, 200);
         assert!(unread_bytes <= MAX_RUNS as u64 * GROWTH_FACTOR * 2 * MIB, "{unread_bytes} bytes");
-    }
-
-    #[test]
-    fn only_irregular_ascending_holes_that_are_close_continue_a_scan() {
-        let count_continued = |offsets: &[u64], is_cached: bool| {
-            let mut pattern = AccessPattern::default();
-            let is_continued = |&&offset: &&u64| {
-                let range = offset * MIB..offset * MIB + PAGE_BYTES;
-                let start =
-                    pattern.find_scan_start(&range, range.start * u64::from(is_cached), || 4 * MIB);
-                pattern.record_read(start..range.end);
-                start < range.start
-            };
-            offsets.iter().filter(is_continued).count()
-        };
-        assert_eq!(count_continued(&[1, 4, 5, 7, 20, 21], true), 3);
-        assert_eq!(count_continued(&[1, 4, 5, 7, 20, 21], false), 0);
-        assert_eq!(count_continued(&[1, 4, 5, 2, 3, 6], true), 0);
-        assert_eq!(count_continued(&[2, 4, 6, 8, 10, 12], true), 0);
-        assert_eq!(count_continued(&[9, 20, 26, 40, 47, 60], true), 0);
     }
 
     #[test]

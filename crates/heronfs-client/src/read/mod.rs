@@ -4,6 +4,7 @@ mod access_pattern;
 mod cache;
 mod extent_producer;
 mod file;
+mod hole_scan;
 mod node;
 mod profile;
 mod read_ahead;

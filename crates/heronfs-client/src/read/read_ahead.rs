@@ -12,6 +12,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::access_pattern::{AccessPattern, MAX_PREDICTED_RECORDS, MAX_RUNS, Prediction};
 use super::extent_producer::ExtentProducer;
 use super::file::PinnedVersion;
+use super::hole_scan::{HoleRead, HoleScan};
 use super::run_stream::{RunRead, RunStream, Window};
 use super::scan::Scan;
 use super::stream_rate::STREAM_RATE;
@@ -55,6 +56,7 @@ pub(super) struct ReadAhead {
     /// The newest is first.
     records: VecDeque<Prefetch>,
     scan: Scan,
+    holes: HoleScan,
 }
 
 impl ReadAhead {
@@ -74,19 +76,39 @@ impl ReadAhead {
         if let Some(run) = self.runs.iter().find(|run| run.is_overtaken(&range)) {
             return Some(run.start_read(range, window));
         }
+        // The records of a strided read are predicted exactly.
+        let cached_bytes = if self.pattern.is_strided() { 0 } else { cached_bytes };
         let start =
-            self.pattern.find_scan_start(&range, cached_bytes, || estimate_seek_bytes(version));
+            match self.holes.record_read(&range, cached_bytes, || estimate_seek_bytes(version)) {
+                HoleRead::Other => range.start,
+                HoleRead::Next { start, ahead_bytes } => {
+                    window.end = (range.end + ahead_bytes).min(size);
+                    start
+                }
+                HoleRead::Overtaken => {
+                    return Some(
+                        self.runs
+                            .iter()
+                            .find(|run| run.is_near(range.start))?
+                            .start_read(range, window),
+                    );
+                }
+            };
         let start = self.runs.iter().find_map(|run| run.skip_to_read(&range)).unwrap_or(start);
         let scan_window = self.scan.record_read(start..range.end, size, BootTime::now());
         match self.pattern.record_read(start..range.end) {
             Some(Prediction::Run(predicted)) if predicted.start < size => {
-                window = Window { end: scan_window.end.max(predicted.end.min(size)), ..scan_window }
+                let end = window.end.max(scan_window.end).max(predicted.end.min(size));
+                window = Window { end, ..scan_window }
             }
             Some(Prediction::Records(ranges)) => {
                 for range in ranges.into_iter().filter(|range| range.start < size) {
                     self.records.push_front(Prefetch::start(version, range));
                 }
                 self.records.truncate(MAX_PREDICTED_RECORDS);
+            }
+            _ if range.start == 0 && scan_window.max_speculative_end > range.end => {
+                window = Window { end: range.end, ..scan_window }
             }
             _ => {}
         }

@@ -26,6 +26,9 @@ const MAX_WAITING_BYTES: u64 = 128 << 20;
 /// after a prefix, and a job that reads the headers of its inputs keeps them open.
 static READS_PREFIXES: AtomicBool = AtomicBool::new(false);
 
+/// The last file of over [`MAX_PREFIX_BYTES`] that this process has read from its start was no prefix.
+static READS_WHOLE_FILES: AtomicBool = AtomicBool::new(false);
+
 #[derive(Default)]
 pub(super) struct Scan {
     /// The end of the reads that have continued from the start of the file.
@@ -41,15 +44,22 @@ impl Scan {
             return Window::default();
         }
         let new_bytes = std::mem::replace(&mut self.end, range.end) + 1..=range.end;
+        let is_large = size > MAX_PREFIX_BYTES;
+        if self.started_at.is_none() && is_large {
+            // Until [`MIN_SCAN_BYTES`], each read would wait for a disk with an idle link.
+            self.expects_whole_file = READS_WHOLE_FILES.swap(false, Ordering::Relaxed);
+        }
         let elapsed = now - *self.started_at.get_or_insert(now);
         let prefix_bytes = size.clamp(MIN_SCAN_BYTES, MAX_PREFIX_BYTES);
         if new_bytes.contains(&MIN_SCAN_BYTES) {
-            self.expects_whole_file = !READS_PREFIXES.swap(true, Ordering::Relaxed);
+            self.expects_whole_file |= !READS_PREFIXES.swap(true, Ordering::Relaxed);
         }
         if new_bytes.contains(&prefix_bytes) {
             READS_PREFIXES.store(false, Ordering::Relaxed);
+            READS_WHOLE_FILES.fetch_or(is_large, Ordering::Relaxed);
         }
-        let ahead_bytes = self.end.saturating_mul(self.end / GROWTH_UNIT_BYTES);
+        let length = self.end.max(MIN_SCAN_BYTES);
+        let ahead_bytes = length.saturating_mul(length / GROWTH_UNIT_BYTES);
         let get_end = |ahead_bytes| self.end.saturating_add(ahead_bytes).min(size);
         // Sources that have answered quickly need no deep read-ahead, and can grow one quickly.
         let link_bytes = (elapsed.as_secs_f64() * MAX_RATE as f64) as u64;
@@ -89,5 +99,11 @@ mod tests {
         assert_eq!(read_range(1, MIB..MAX_PREFIX_BYTES, 300), (1024, 0));
         assert_eq!(read_range(2, 0..MIB / 2, 0), (0, 0));
         assert_eq!(read_range(2, MIB / 2..MIB, 5), (0, 6));
+        // Only the file that follows a whole one is a scan from its first read.
+        let now = BootTime::ZERO;
+        Scan::default().record_read(0..MAX_PREFIX_BYTES, 1 << 30, now);
+        let start_file =
+            |()| Scan::default().record_read(0..4096, 1 << 30, now).max_speculative_end;
+        assert_eq!([(); 2].map(start_file).map(|end| end / MIB), [50, 0]);
     }
 }

@@ -7,9 +7,11 @@ use parking_lot::Mutex;
 
 /// 10 Gbit/s. Bytes that were fetched ahead arrive faster than any further ones would.
 pub(super) const MAX_RATE: u64 = 1_250_000_000;
-/// A sample ends at either of these, so that it spans several reads of a disk.
-const SAMPLE_BYTES: u64 = 128 << 20;
-const SAMPLE_TIME: Duration = Duration::from_secs(1);
+/// The rate is an average over about this many bytes. A shorter one would follow the wait for one late
+/// block, while the link carries later ones.
+const AVERAGE_BYTES: f64 = (512 << 20) as f64;
+/// The rate counts as [`MAX_RATE`] until the runs have waited this long, which spans several reads of a disk.
+const MIN_WAIT_SECONDS: f64 = 1.0;
 /// The bounds on the wait for the first bytes: an idle disk's seek, and the start of an outage.
 const MIN_SEEK_TIME: Duration = Duration::from_millis(15);
 const MAX_SEEK_TIME: Duration = Duration::from_millis(500);
@@ -17,21 +19,26 @@ const MAX_SEEK_TIME: Duration = Duration::from_millis(500);
 pub(super) static STREAM_RATE: Mutex<StreamRate> = Mutex::new(StreamRate::new());
 
 pub(super) struct StreamRate {
-    rate: u64,
     seek_time: Duration,
-    /// The unfinished sample.
-    byte_count: u64,
-    wait_time: Duration,
+    /// Sums that decay with [`AVERAGE_BYTES`].
+    byte_count: f64,
+    wait_seconds: f64,
 }
 
 impl StreamRate {
     const fn new() -> Self {
-        Self { rate: MAX_RATE, seek_time: MIN_SEEK_TIME, byte_count: 0, wait_time: Duration::ZERO }
+        Self { seek_time: MIN_SEEK_TIME, byte_count: 0.0, wait_seconds: 0.0 }
     }
 
-    /// Returns the bytes per second of the last sample.
+    /// Returns the bytes per second of the recent runs.
     pub fn get_rate(&self) -> u64 {
-        self.rate
+        let is_known =
+            self.wait_seconds >= MIN_WAIT_SECONDS || self.byte_count >= AVERAGE_BYTES / 4.0;
+        if is_known {
+            ((self.byte_count / self.wait_seconds) as u64).min(MAX_RATE)
+        } else {
+            MAX_RATE
+        }
     }
 
     /// Returns the average of the last few waits for the first bytes of a stream.
@@ -44,12 +51,9 @@ impl StreamRate {
     }
 
     pub fn record_batch(&mut self, byte_count: u64, wait_time: Duration) {
-        self.byte_count += byte_count;
-        self.wait_time += wait_time;
-        if self.byte_count >= SAMPLE_BYTES || self.wait_time >= SAMPLE_TIME {
-            let rate = (self.byte_count as f64 / self.wait_time.as_secs_f64()) as u64;
-            *self = Self { rate: rate.min(MAX_RATE), seek_time: self.seek_time, ..Self::new() };
-        }
+        let decay = (-(byte_count as f64) / AVERAGE_BYTES).exp();
+        self.byte_count = self.byte_count * decay + byte_count as f64;
+        self.wait_seconds = self.wait_seconds * decay + wait_time.as_secs_f64();
     }
 }
 
@@ -61,7 +65,7 @@ mod tests {
     fn seek_time_follows_busy_disks_and_recovers_after_hits() {
         let mut stream_rate = StreamRate::new();
         (0..20).for_each(|_| stream_rate.record_seek(Duration::from_millis(200)));
-        stream_rate.record_batch(SAMPLE_BYTES, SAMPLE_TIME);
+        stream_rate.record_batch(128 << 20, Duration::from_secs(1));
         assert_eq!(stream_rate.get_seek_time().as_millis(), 199);
         (0..20).for_each(|_| stream_rate.record_seek(Duration::ZERO));
         assert_eq!(stream_rate.get_seek_time().as_millis(), 15);
@@ -70,9 +74,17 @@ mod tests {
     #[test]
     fn rate_follows_a_slow_link_and_recovers_after_hits() {
         let mut stream_rate = StreamRate::new();
-        (0..10).for_each(|_| stream_rate.record_batch(1 << 20, Duration::from_millis(100)));
-        assert_eq!(stream_rate.get_rate(), 10 << 20);
-        (0..128).for_each(|_| stream_rate.record_batch(1 << 20, Duration::ZERO));
-        assert_eq!(stream_rate.get_rate(), MAX_RATE);
+        (0..11).for_each(|_| stream_rate.record_batch(1 << 20, Duration::from_millis(100)));
+        assert!(stream_rate.get_rate().abs_diff(10 << 20) <= 1);
+        (0..512).for_each(|_| stream_rate.record_batch(1 << 20, Duration::ZERO));
+        assert!(stream_rate.get_rate() > MAX_RATE / 2);
+    }
+
+    #[test]
+    fn one_late_block_does_not_hide_the_rate_of_the_link() {
+        let mut stream_rate = StreamRate::new();
+        (0..512).for_each(|_| stream_rate.record_batch(1 << 20, Duration::from_millis(20)));
+        stream_rate.record_batch(1 << 20, Duration::from_secs(2));
+        assert_eq!(stream_rate.get_rate() >> 20, 38);
     }
 }
