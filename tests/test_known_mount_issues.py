@@ -21,6 +21,7 @@ from mount_helpers import (
     run_asynchronous_io,
 )
 from test_known_issues import check_equal, expect_failure
+from test_mount_leases import start_run_of_creations
 from test_mount_pinned_pages import CONTENT, prepare_read, start_read
 from test_mount_replaced_files import send_bytes
 
@@ -198,3 +199,19 @@ def test_sqlite_in_wal_mode_survives_an_outage(tmp_path):
                 job.stdout.readline()
             job.communicate(b"\n")
     check_equal(job.returncode, 0)
+
+
+@expect_failure(reason="any name in the directory may be an open file of the paused mount")
+def test_paused_mount_blocks_no_creation_in_the_directory_that_it_fills(cluster, prefix, tmp_path):
+    cluster.run("mkdir", f"/data/{prefix}")
+    with (
+        cluster.start_mount(tmp_path / "first") as daemon,
+        cluster.start_mount(tmp_path / "second", "--timeout", "5s"),
+    ):
+        # The run ends after 250 ms without a creation, so one attempt is not enough.
+        for name in map(str, range(10)):
+            start_run_of_creations(tmp_path / "first/data" / prefix / name)
+            with pause_processes([daemon.pid]):
+                result = run_local_call("mkdir", tmp_path / "second/data" / prefix / name / "other")
+            assert result in (None, "EIO")
+            check_equal(result, None)
