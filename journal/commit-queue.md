@@ -107,6 +107,31 @@ opened `/dev/fuse` with `CAP_SYS_ADMIN`. Linux 7.3 offered root the protocol 7.4
 
 The handler syncs checkpoints and waits for the queue. It commits no open file, because any `sync` on the host would then publish every job's partial output.
 
+The handler used to wait 3 s for the stores of mappings, like a periodic checkpoint, and then succeeded without them. It now waits for them. The watchdog cannot
+deliver them if the kernel has evicted its hidden directory, because the lookup needs the lock that an `fsync` of the root holds.
+
+| option | outcome |
+|---|---|
+| The watchdog keeps the directory open | Rejected untried: `umount` would get `EBUSY` just after `ls MOUNTPOINT`, whose `releasedir` is asynchronous. |
+| Write back by invalidation | Rejected untried: it detaches pinned pages, and does not give a commit of appends the inode's lock. |
+| **Count the directory's lookups, and fail the `fsync` once a task of the watchdog needs it** | Chosen. The lookup then proceeds, and the next call succeeds. |
+
+Both cases of `test_sync_of_the_mount_point_does_not_succeed_without_the_stores` failed before.
+
+## A full btrfs
+
+An overwrite of the record's reserve needs new space there. A file that was closed in an outage was lost with its daemon, as `test_commit_is_queued_on_a_full_disk` showed.
+Measured on a full image of 128 MiB:
+
+| change | default | `FS_NOCOW_FL` on the directory |
+|---|---|---|
+| Overwrite 500 bytes of a reserve of 8 KiB | `ENOSPC` | Succeeds |
+| Write 500 bytes to a new file | `ENOSPC` | `ENOSPC` |
+| Rename, or set an extended attribute of 1,000 bytes | Succeeds | Succeeds |
+
+The spool directory now has that flag, which costs no call for a file. Its data loses the checksums of btrfs, as on ext4. After a snapshot the first overwrite is copied
+again, and ZFS, which was not at hand, always copies. An extended attribute is no substitute: it needs free metadata space, and the record of a large file exceeds its limit.
+
 ## The simulation
 
 Each of these changes fails `closed_drafts_are_applied_once_and_in_order_and_checkpoints_are_recovered`: trusting an unsynced record in another boot, ignoring

@@ -61,6 +61,8 @@ SQLite cannot open its database again, and reads the header at the `open`, witho
 called `read` once, over 500 ms ago, and its file has SQLite's header or locks. That excludes `tar`, `cp`, and the case that refuted the rule of 0.2.0.
 
 A descriptor that has taken a lock before is trusted to take one again. Otherwise no two processes of one mount could share a file with another host.
+That was tried: without this exemption, 11 of the 94 tests of locks and SQLite failed, among them all 6 counters in a locked file and the transactions of two mounts.
+So the mapping or `sendfile` of a former holder, which uses no lock, can get the pages of a later one.
 
 ### What replaced the tracing
 

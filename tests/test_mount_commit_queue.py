@@ -6,6 +6,7 @@ import json
 import os
 import shutil
 import subprocess
+import tempfile
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
@@ -22,8 +23,10 @@ from mount_helpers import (
     MountedDirectory,
     create_directory,
     expect_errno,
+    find_watchdog,
     list_recovery_files,
 )
+from test_known_issues import check_equal, expect_failure
 
 CHECKPOINT_BOUND_S = 30
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="`mount` needs root")
@@ -347,19 +350,64 @@ def test_discarded_commit_no_longer_holds_back_changes(host):
 
 
 @pytest.fixture
-def fill_disk(host):
+def fill_disk(host, request):
     """Give `host` a small disk. The result is a function that takes all its free space."""
+    kind = getattr(request, "param", "tmpfs")
 
     def write_filler() -> None:
-        with expect_errno(errno.ENOSPC):
-            (host.cache / "filler").write_bytes(bytes(MIB))
+        if kind == "btrfs with a snapshot":
+            argv = ["btrfs", "-q", "subvolume", "snapshot", host.cache, host.cache / "snapshot"]
+            subprocess.run(argv, check=True)
+        # On btrfs, a sync returns the space that delayed allocation has claimed in excess.
+        for index in range(3):
+            with open(host.cache / f"filler{index}", "wb", 0) as file, expect_errno(errno.ENOSPC):
+                while True:
+                    file.write(bytes(4096))
+            subprocess.run(["sync", "--file-system", host.cache], check=True)
 
-    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64k", "cache", host.cache], check=True)
+    if kind == "tmpfs":
+        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64k", "cache", host.cache], check=True)
+    else:
+        with tempfile.NamedTemporaryFile(dir="/dev/shm") as image:
+            image.truncate(128 * MIB)
+            subprocess.run(["mkfs.btrfs", "-q", image.name], check=True, capture_output=True)
+            subprocess.run(["mount", "-o", "loop", image.name, host.cache], check=True)
     yield write_filler
     subprocess.run(["umount", "--lazy", host.cache], check=True)
 
 
 @needs_root
+@expect_failure(reason="the reserve of the record is shared, so an overwrite needs free space")
+@pytest.mark.parametrize("fill_disk", ["btrfs with a snapshot"], indirect=True)
+def test_queued_commit_outlasts_its_daemon_on_a_full_disk_that_copies_on_write(host, fill_disk):
+    with host.mount(timeout_s=2) as daemon:
+        descriptor = host.write_file("file", os.O_CREAT)
+        fill_disk()
+        with host.pause_peers():
+            close_in_outage(descriptor)
+            kill_daemon(daemon)
+    check_equal(len(host.list_unsaved()), 1)
+
+
+@needs_root
+@pytest.mark.parametrize("mode", ["a+b", "ab"])
+def test_append_that_fills_the_disk_is_not_split(host, mode):
+    record = os.urandom(10 * MIB)
+    host.directory.write_remote("log", b"")
+    with ExitStack() as stack:
+        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=4m", "cache", host.cache], check=True)
+        stack.callback(subprocess.run, ["umount", "--lazy", host.cache], check=True)
+        stack.enter_context(host.mount(timeout_s=30))
+        with open(host.directory / "log", mode, buffering=0) as log:
+            for _ in range(2):
+                assert log.write(record) == len(record)
+                assert len(host.directory.read_remote("log")) % len(record) == 0
+            wait_until(lambda: host.directory.read_remote("log"), "a commit that frees the disk")
+    assert host.directory.read_remote("log") == record * 2
+
+
+@needs_root
+@pytest.mark.parametrize("fill_disk", ["tmpfs", "btrfs"], indirect=True)
 @pytest.mark.parametrize("is_killed", [False, True])
 def test_commit_is_queued_on_a_full_disk(host, fill_disk, is_killed):
     with ExitStack() as mounts:
@@ -438,6 +486,29 @@ def test_sync_of_the_mount_point_keeps_the_stores_of_a_mapping(host):
         kill_daemon(daemon, root)
     [failed] = host.list_unsaved()
     assert Path(failed["local_path"]).read_bytes() == b"b"
+
+
+@needs_root
+@pytest.mark.parametrize("obstacle", ["eviction", "slow writeback"])
+def test_sync_of_the_mount_point_does_not_succeed_without_the_stores(host, obstacle):
+    host.directory.write_remote("file", b"a")
+    with host.mount() as daemon, LockProcess() as writer, LockProcess() as syncer:
+        descriptor = writer.open_file(host.directory / "file")
+        root = syncer.open_file(host.root / "mount", os.O_RDONLY)
+        if obstacle == "eviction":
+            argv = ["mount", "--internal-only", "-o", "remount", host.root / "mount"]
+            subprocess.run(argv, check=True)
+        assert writer.run_call("store_mapped_byte", descriptor, b"b") is None
+        if obstacle == "slow writeback":
+            with pause_processes([find_watchdog(daemon)]):
+                syncer.start_call("fsync", root)
+                assert not syncer.has_result(5)
+            result = syncer.receive_result()
+        elif (result := syncer.run_call("fsync", root)) == "ESTALE":
+            result = syncer.run_call("fsync", root)
+        assert result is None
+        kill_daemon(daemon)
+    assert [Path(it["local_path"]).read_bytes() for it in host.list_unsaved()] == [b"b"]
 
 
 def test_mount_continues_after_its_cache_directory_is_emptied(host):

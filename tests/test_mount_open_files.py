@@ -173,13 +173,14 @@ def test_write_that_must_not_append_is_refused(directory):
     ("open_flag", "call_flag"),
     [
         (os.O_DSYNC, 0),
+        (os.O_DSYNC | os.O_DIRECT, 0),
         pytest.param(
             0,
             os.RWF_DSYNC,
             marks=pytest.mark.xfail(strict=True, reason="a direct request has at most 256 buffers"),
         ),
     ],
-    ids=["O_DSYNC", "RWF_DSYNC"],
+    ids=["O_DSYNC", "O_DIRECT", "RWF_DSYNC"],
 )
 def test_synchronous_append_of_many_buffers_is_one_version(
     directory, second_directory, open_flag, call_flag

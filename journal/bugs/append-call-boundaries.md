@@ -35,7 +35,25 @@ Another thread's write, and a `close` or a lock request of the same thread, prov
 
 For any other cycle, the commit fails after 4 timeouts, and the draft becomes a recovery file.
 
-Still split: a call that fills the disk (a draft is committed once 2 MiB are left), a call on a mount whose mount point is detached or covered, and a direct
-`RWF_DSYNC` call of over 256 buffers, whose every request must be committed before its reply.
-
 11 cases of `test_append_whose_buffer_is_not_resident_is_not_split` and `test_full_spool_does_not_split_an_append` failed with the timer.
+
+## The remaining splits
+
+| case | result |
+|---|---|
+| `O_DIRECT \| O_SYNC` | Fixed. The daemon committed each request, on the wrong assumption that only a cached write is followed by an `fsync`. `fuse_cache_write_iter` calls `generic_write_sync` for a direct write too, so only a handle with `FOPEN_DIRECT_IO` needs that commit. |
+| The spool's disk fills within the call | Fixed. The rest stays in memory until the commit behind the call, and above 256 MiB the draft fails with `ENOSPC`. Failing at once was rejected: the next call of a thread looks like a continuation, so a log on a full disk would fail where a commit makes room. |
+| `RWF_DSYNC` on a handle with `FOPEN_DIRECT_IO` | Open. `fuse_direct_write_iter` sends no `fsync`, so each request may be the last, and must be committed before its reply. |
+| A detached or covered mount point | Open. The watchdog has no path to the inode. |
+
+`test_append_that_fills_the_disk_is_not_split` and the `O_DIRECT` case of `test_synchronous_append_of_many_buffers_is_one_version` failed before.
+
+| option for the open cases | result |
+|---|---|
+| No `FOPEN_DIRECT_IO` for any handle (built) | It ends the split of `RWF_DSYNC`. But a plain `>> log` then leaves its whole pages in the cache, and a follower gets `ESTALE` when they move behind another host's append: in 10 of 10 files with a write of 10,000 bytes, against 0 of 10. |
+| The watchdog keeps a descriptor of the mount | `umount` gets `EBUSY`. If it keeps one only beside an appender, it still does just after that `close`, whose release is asynchronous. |
+| `FUSE_NOTIFY_DELETE` with a wrong child, which takes the inode's lock | It needs a cached name, which it destroys, and it releases the lock before the daemon can commit. |
+| Open the appender's descriptor in `/proc` | It misses hidden processes and other users, and a reused number would make the watchdog truncate another file. |
+| Wait for a proof, or fail | On a lazily unmounted file system, the `close` of one writer of a shared log would block until every other has closed it too. |
+
+The last four were not built. `test_append_on_a_covered_mount_is_not_split` is an expected failure.

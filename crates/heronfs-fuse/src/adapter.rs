@@ -501,7 +501,10 @@ impl Filesystem for Dispatcher {
         _: bool,
         reply: ReplyEmpty,
     ) {
-        if inode.0 == ROOT_INODE { self.syncfs(request, inode, reply) } else { reply.ok() }
+        match inode.0 {
+            ROOT_INODE => self.dispatch_query(request, reply, async move |fs| fs.sync_root().await),
+            _ => reply.ok(),
+        }
     }
 
     fn syncfs(&self, request: &Request, _: INodeNo, reply: ReplyEmpty) {

@@ -301,6 +301,11 @@ impl DraftContent {
         self.spool.may_exceed_limit = may_exceed_limit;
     }
 
+    /// Returns whether some bytes are only in memory, because the disk was full.
+    pub(crate) fn has_overflow(&self) -> bool {
+        self.spool.get_file().is_some_and(|file| file.has_overflow())
+    }
+
     /// Follows [`Self::write_at`], and uploads `data` if it continues the streamed prefix. An outage
     /// is no error, because the commit can send the file from the spool.
     pub(crate) async fn stream_write(&mut self, offset: u64, data: &[u8]) -> Result<()> {

@@ -17,6 +17,7 @@ use bytes::Bytes;
 use rangemap::RangeSet;
 
 pub(crate) use self::file::SpoolFile;
+use crate::errno::is_out_of_space;
 use crate::queue::description::{ContentLayout, DraftDescription};
 use crate::queue::record::Part;
 use crate::ranges::{intersect_ranges, locate_range};
@@ -54,7 +55,7 @@ pub(crate) struct Spool {
     charged_bytes: u64,
     /// The space that is allocated for the commit record.
     reserved_bytes: usize,
-    /// Only the disk limits its size.
+    /// Its size has no limit, and the bytes for which the disk has no room stay in memory.
     pub may_exceed_limit: bool,
 }
 
@@ -154,23 +155,28 @@ impl Spool {
             match self.record.reserve_commit(record_bytes.next_power_of_two()) {
                 // A user has removed the spool directory, so no record could find `file`.
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                Err(error) if self.may_exceed_limit && is_out_of_space(&error) => {}
                 result => result?,
             }
             self.reserved_bytes = record_bytes.next_power_of_two();
         }
         let is_extension = self.ranges.last().is_some_and(|last| last.end == offset);
-        if is_extension
+        let mut result = if is_extension
             && data.len() >= MIN_DEFERRED_BYTES
             && self.stored_bytes >= MIN_DEFERRING_BYTES
         {
-            file.defer_write(data.clone(), offset)?;
+            file.defer_write(data.clone(), offset)
         } else {
             // The gaps come first, so that a full disk leaves the stored bytes and their checksums intact.
             let stored = self.ranges.overlapping(&range).map(|it| intersect_ranges(it, &range));
-            for part in gaps.into_iter().chain(stored) {
-                file.write_all_at(&data[locate_range(&part, offset)], part.start)?;
-            }
+            (gaps.into_iter().chain(stored)).try_for_each(|part| {
+                file.write_all_at(&data[locate_range(&part, offset)], part.start)
+            })
+        };
+        if self.may_exceed_limit && result.as_ref().is_err_and(is_out_of_space) {
+            result = file.keep_in_memory(data.clone(), offset);
         }
+        result?;
         self.checksums.extend(checksums);
         self.stored_bytes += added_bytes;
         self.ranges.insert(range);

@@ -16,6 +16,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use heronfs_client::Client;
 use heronfs_proto::hash_tree::hash_content;
 use parking_lot::Mutex;
+use rustix::fs::{IFlags, ioctl_getflags, ioctl_setflags};
 use rustix::io::Errno;
 
 use crate::private_directory::{create_private_directory, list_private_directories};
@@ -122,6 +123,9 @@ impl Run {
         file.as_file().lock()?;
         let directory = File::open(&self.directory)?;
         let _ = directory.try_lock_shared();
+        // btrfs then overwrites the files in it in place, so a commit record needs no space beyond its reserve.
+        let _ = ioctl_getflags(&directory)
+            .and_then(|it| ioctl_setflags(&directory, it | IFlags::NOCOW));
         Ok([file.persist(self.get_lock_path())?, directory])
     }
 

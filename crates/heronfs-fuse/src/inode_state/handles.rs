@@ -138,6 +138,12 @@ impl Handle {
         self.flags.intersects(OFlags::SYNC)
     }
 
+    /// Returns whether it has `FOPEN_DIRECT_IO`. The page cache would split an append at a page boundary. A
+    /// synchronous one needs it, because only there an `fsync` shows the end of the system call.
+    pub(super) fn is_direct(&self) -> bool {
+        self.flags.contains(OFlags::WRONLY | OFlags::APPEND) && !self.is_synchronous()
+    }
+
     pub(super) fn refuses_reads(&self) -> bool {
         self.view >= View::Outdated || self.error.is_some()
     }
@@ -195,10 +201,7 @@ impl InodeState {
             self.truncate_at_open(handle_id, handle.flags, opener);
         }
         let mut flags = FopenFlags::FOPEN_KEEP_CACHE;
-        // The page cache would split an append at a page boundary. A synchronous one needs it, because
-        // only there an `fsync` shows the end of the system call.
-        let only_appends = handle.flags.contains(OFlags::WRONLY | OFlags::APPEND);
-        flags.set(FopenFlags::FOPEN_DIRECT_IO, only_appends && !handle.is_synchronous());
+        flags.set(FopenFlags::FOPEN_DIRECT_IO, handle.is_direct());
         // Only a flush tells which process closes a descriptor, and so loses its POSIX locks.
         flags.set(FopenFlags::FOPEN_NOFLUSH, !handle.is_writer() && !has_record_locks);
         let is_readable = handle.is_readable();

@@ -362,7 +362,7 @@ impl World {
 
     /// Returns the first cell that `write` has changed.
     fn serve_write(&mut self, write: &Write, values: &[u32]) -> Result<usize> {
-        self.run_step(|state| state.start_write(write));
+        self.run_step(|state| state.start_write(&mut write.clone()));
         let ranges = self.run_step(|state| state.plan_write(write))?;
         let Some(first_range) = ranges.first() else { return Ok(0) };
         let (mut cells, first_index) = (self.get_content(), count_cells(first_range.start));

@@ -9,7 +9,7 @@ use fuser::Errno;
 use rustix::fs::OFlags;
 
 use super::handles::{Usage, View};
-use super::{ALL_PAGES, AppendCaller, Caller, Draft, DraftKind, InodeState, Output};
+use super::{ALL_PAGES, AppendCaller, Caller, Draft, DraftKind, Handle, InodeState, Output};
 use crate::errno::Result;
 use crate::processes::ThreadProgress;
 use crate::ranges::intersect_ranges;
@@ -48,10 +48,9 @@ impl Write {
         self.get_caller().is_some_and(|caller| caller.lock_owner.is_none())
     }
 
-    /// Only a synchronous write through the page cache is followed by an `fsync`. `O_SYNC` includes the
-    /// bit of `O_DSYNC`.
+    /// `O_SYNC` includes the bit of `O_DSYNC`.
     pub(crate) fn must_commit(&self) -> bool {
-        self.has_flag(OFlags::SYNC) && !self.is_cached()
+        self.has_flag(OFlags::SYNC)
     }
 
     /// Returns the caller of an append whose system call can send more requests before a commit.
@@ -62,8 +61,14 @@ impl Write {
 }
 
 impl InodeState {
-    /// Follows the arrival of `write`.
-    pub(crate) fn start_write(&mut self, write: &Write) {
+    /// Follows the arrival of `write`. It stays synchronous only with `FOPEN_DIRECT_IO`. Through any other
+    /// handle an `fsync` follows the whole call, also with `O_DIRECT`.
+    pub(crate) fn start_write(&mut self, write: &mut Write) {
+        if let WriteOrigin::Call { flags, .. } = &mut write.origin
+            && !self.find_handle(write.handle_id).is_some_and(Handle::is_direct)
+        {
+            flags.remove(OFlags::SYNC);
+        }
         match write.origin {
             WriteOrigin::Call { .. } => self.append_call.record_request(write.get_append_caller()),
             WriteOrigin::Writeback => self.kernel_cache.writeback_count += 1,

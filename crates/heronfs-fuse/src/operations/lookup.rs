@@ -312,6 +312,7 @@ impl FileSystem {
     }
 
     pub(crate) fn forget_inode(&self, inode_number: u64, lookup_count: u64) {
+        self.forget_writeback_directory(inode_number, lookup_count);
         self.lock_inodes().forget_lookups(inode_number, lookup_count);
     }
 }

@@ -27,7 +27,7 @@ use crate::queue::{CommitGuards, QueuedCommit};
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(15);
 /// Most younger drafts are committed before the next checkpoint, and so never wait for the disk.
 const MIN_CHECKPOINT_AGE: Duration = Duration::from_secs(5);
-/// A checkpoint waits this long for the modified pages of mappings.
+/// A periodic checkpoint waits this long for the modified pages of mappings.
 const WRITEBACK_TIMEOUT: Duration = Duration::from_secs(3);
 /// The file system can join the syncs of this many drafts in one flush of its disk.
 const MAX_CONCURRENT_CHECKPOINTS: usize = 16;
@@ -96,7 +96,7 @@ impl FileSystem {
         loop {
             let next_start = tokio::time::sleep(CHECKPOINT_INTERVAL);
             // The first failure has been logged.
-            let _ = self.write_checkpoints(MIN_CHECKPOINT_AGE).await;
+            let _ = self.write_checkpoints(MIN_CHECKPOINT_AGE, WRITEBACK_TIMEOUT).await;
             next_start.await;
             let file_system = self.clone();
             let _ = spawn_blocking(move || {
@@ -109,7 +109,11 @@ impl FileSystem {
     }
 
     /// Makes each draft that is at least `min_age` old outlast a power cut. On a full disk that takes a commit.
-    async fn write_checkpoints(self: &Arc<Self>, min_age: Duration) -> Result<()> {
+    async fn write_checkpoints(
+        self: &Arc<Self>,
+        min_age: Duration,
+        writeback_timeout: Duration,
+    ) -> Result<()> {
         let (inodes, started_at) = (self.lock_inodes().list_changing_inodes(), BootTime::now());
         // In a task, because a writeback must not be canceled.
         let writebacks =
@@ -117,7 +121,7 @@ impl FileSystem {
                 let (file_system, inode) = (self.clone(), it.clone());
                 tokio::spawn(async move { file_system.write_back_pages(&inode).await })
             });
-        let _ = tokio::time::timeout(WRITEBACK_TIMEOUT, join_all(writebacks)).await;
+        let _ = tokio::time::timeout(writeback_timeout, join_all(writebacks)).await;
         self.queue_tasks.layouts.lock().retain(|_, layout| layout.strong_count() > 0);
         let checkpoints = inodes.into_iter().filter_map(|inode| {
             // A store can be much older than the draft that its writeback starts.
@@ -174,7 +178,7 @@ impl FileSystem {
     /// It commits those only on a full disk, because any program on the host would so publish partial files.
     pub(crate) async fn sync_file_system(self: &Arc<Self>) -> Result<()> {
         self.wait_for_exited_processes(None).await?;
-        let result = self.write_checkpoints(Duration::ZERO).await;
+        let result = self.write_checkpoints(Duration::ZERO, Duration::MAX).await;
         let commits = self.queue.list_all_commits();
         let waits = commits.iter().map(|it| self.queue.wait_for_commit(&self.client, it));
         try_join_all(waits).await.map_err(translate_error).and(result)

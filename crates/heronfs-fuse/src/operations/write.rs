@@ -40,11 +40,12 @@ impl FileSystem {
         origin: WriteOrigin,
     ) -> Result<Written> {
         let range = offset..offset.saturating_add(data.len() as u64);
-        let (inode, write) = (self.get_inode(inode_number)?, Write { handle_id, range, origin });
+        let (inode, mut write) =
+            (self.get_inode(inode_number)?, Write { handle_id, range, origin });
         if data.is_empty() {
             return Ok(Written { inode, write });
         }
-        inode.lock_state().start_write(&write);
+        inode.lock_state().start_write(&mut write);
         let result = self.write_draft(&inode, &write, data).await;
         if origin == WriteOrigin::Writeback {
             inode.lock_state().finish_writeback(write.range.clone(), result);
@@ -115,17 +116,20 @@ impl FileSystem {
                 ranges
                     .iter()
                     .try_for_each(|range| content.write_at(range.start, &select_bytes(range)))?;
-                Ok(write.get_append_caller().is_some() && self.is_spool_exhausted())
+                let is_exhausted = || content.has_overflow() || self.is_spool_exhausted();
+                Ok((ignores_limit || write.get_append_caller().is_some()) && is_exhausted())
             };
             match self.session_threads.run_blocking_call(write_ranges).await {
                 Ok(needs_space) => break (locked, ranges, needs_space),
-                Err(cause) if can_free_spool && is_out_of_space(&cause) => drop(locked),
+                Err(cause) if can_free_spool && !ignores_limit && is_out_of_space(&cause) => {
+                    drop(locked)
+                }
                 Err(cause) => {
                     let context = "cannot spool a write; see --spool-limit and --cache-dir";
                     return Err(self.fail_write(&mut locked, Error::from_io(context, cause)).await);
                 }
             }
-            can_free_spool = self.free_spool_space(inode, ignores_limit).await;
+            can_free_spool = self.free_spool_space(inode).await;
         };
         let content = locked.content.as_mut().expect("the write was spooled");
         let new_writer = caller.filter(|&caller| inode.lock_state().is_new_writer(caller));
@@ -163,7 +167,7 @@ impl FileSystem {
     }
 
     /// Commits the largest draft, and returns whether a write to `own_inode` may fit in the spool now.
-    async fn free_spool_space(&self, own_inode: &Arc<Inode>, has_ignored_limit: bool) -> bool {
+    async fn free_spool_space(&self, own_inode: &Arc<Inode>) -> bool {
         let recovery = &self.spool_directory.recovery;
         if recovery.get_used_bytes() > recovery.measure_usage() {
             return true;
@@ -173,15 +177,12 @@ impl FileSystem {
         let inodes = self.lock_inodes().list_inodes(|state| get_spooled_bytes(state) > 0);
         let largest = inodes.into_iter().max_by_key(|inode| get_spooled_bytes(&inode.lock_state()));
         let Some(inode) = largest else { return false };
-        // A write waits neither for its own call, nor for one that may be waiting for it.
-        let mut locked = match Arc::ptr_eq(&inode, own_inode) || has_ignored_limit {
+        // A write does not wait for its own call.
+        let mut locked = match Arc::ptr_eq(&inode, own_inode) {
             true => inode.lock_content().await,
             false => self.lock_content_for_commit(&inode).await,
         };
-        if has_ignored_limit {
-            // The disk is full, and nothing else can free it.
-            locked.lock_state().allow_split_append();
-        } else if Arc::ptr_eq(&inode, own_inode) && locked.lock_state().has_unfinished_append() {
+        if Arc::ptr_eq(&inode, own_inode) && locked.lock_state().has_unfinished_append() {
             return true;
         }
         if get_spooled_bytes(&locked.lock_state()) > 0 {

@@ -36,6 +36,7 @@ const DIRECTORY_NAME_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
 /// An `opendir` of the root waits at most this long for the watchdog.
 const DIRECTORY_LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
+const EVICTION_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 struct Writeback {
     inode: Arc<Inode>,
@@ -66,9 +67,13 @@ impl KernelInodeLock {
     }
 }
 
-/// The writebacks in progress, by the ID that is their name and their handle.
 #[derive(Default)]
-pub(super) struct Writebacks(HashMap<u64, Writeback>);
+pub(super) struct Writebacks {
+    /// Those in progress, by the ID that is their name and their handle.
+    running: HashMap<u64, Writeback>,
+    /// The kernel's lookup count of their directory. It is 0 after an eviction.
+    directory_lookup_count: u64,
+}
 
 impl FileSystem {
     /// Returns once the draft of `inode` has everything that was stored through mappings.
@@ -131,7 +136,7 @@ impl FileSystem {
     ) -> Option<Result<InodeAttributes>> {
         let (inode, purpose) = {
             let mut writebacks = self.writebacks.lock();
-            let writeback = writebacks.0.get_mut(&handle_id?)?;
+            let writeback = writebacks.running.get_mut(&handle_id?)?;
             (writeback.inode.clone(), std::mem::take(&mut writeback.purpose))
         };
         let Purpose::Lock(lock_sender) = purpose else { return Some(Err(Errno::EIO)) };
@@ -154,7 +159,7 @@ impl FileSystem {
 
     /// Returns the preload for which the watchdog has opened `handle_id`.
     pub(crate) fn find_preload(&self, handle_id: u64) -> Option<Arc<PagePreload>> {
-        match &self.writebacks.lock().0.get(&handle_id)?.purpose {
+        match &self.writebacks.lock().running.get(&handle_id)?.purpose {
             Purpose::Preload(preload) => Some(preload.clone()),
             _ => None,
         }
@@ -169,7 +174,7 @@ impl FileSystem {
         // Ordinary handle IDs count from 1.
         let (id, (_release, release)) = (rand::random::<u64>() | 1 << 63, oneshot::channel());
         let writeback = Writeback { inode: inode.clone(), thread_id: None, _release, purpose };
-        self.writebacks.lock().0.insert(id, writeback);
+        self.writebacks.lock().running.insert(id, writeback);
         let name = id.to_string();
         let path = self.mount_point.join(&*DIRECTORY_NAME).join(&name).into_os_string();
         let is_success = self.watchdog.run_task(build_task(path)).await;
@@ -177,7 +182,7 @@ impl FileSystem {
             // Before Linux 6.16, `sync_file_range` returns once the requests are queued.
             let _ = tokio::time::timeout(self.client.timeout(), release).await;
         }
-        self.writebacks.lock().0.remove(&id);
+        self.writebacks.lock().running.remove(&id);
         // The name would keep the inode, and the spool of an unlinked file.
         let task = Task::DropName { parent: DIRECTORY_INODE, name };
         self.watchdog.start_task(task);
@@ -191,6 +196,32 @@ impl FileSystem {
         let _ = tokio::time::timeout(DIRECTORY_LOOKUP_TIMEOUT, lookup).await;
     }
 
+    /// Follows each `FUSE_FORGET`.
+    pub(super) fn forget_writeback_directory(&self, inode_number: u64, lookup_count: u64) {
+        if inode_number == DIRECTORY_INODE {
+            self.writebacks.lock().directory_lookup_count -= lookup_count;
+        }
+    }
+
+    /// Serves an `fsync` of the root. If the kernel has evicted the hidden directory, the watchdog waits
+    /// for this call, which therefore fails once a writeback is blocked. The next call succeeds.
+    pub(crate) async fn sync_root(self: Arc<Self>) -> Result<()> {
+        let is_watchdog_blocked = || {
+            let Writebacks { running, directory_lookup_count } = &*self.writebacks.lock();
+            *directory_lookup_count == 0 && running.values().any(|it| it.thread_id.is_none())
+        };
+        // In a task, because a writeback must not be canceled.
+        let file_system = self.clone();
+        let mut sync = tokio::spawn(async move { file_system.sync_file_system().await });
+        loop {
+            match tokio::time::timeout(EVICTION_POLL_INTERVAL, &mut sync).await {
+                Ok(result) => return result.unwrap_or(Err(Errno::EIO)),
+                Err(_) if is_watchdog_blocked() => return Err(Errno::ESTALE),
+                Err(_) => {}
+            }
+        }
+    }
+
     /// Answers the lookup of `requested` if it is the name of a writeback, of their directory or of the probe.
     pub(crate) async fn look_up_writeback(
         &self,
@@ -201,6 +232,7 @@ impl FileSystem {
         }
         let name = requested.name.to_str()?;
         if requested.parent == ROOT_INODE && name == *DIRECTORY_NAME {
+            self.writebacks.lock().directory_lookup_count += 1;
             let ino = INodeNo(DIRECTORY_INODE);
             let attributes = FileAttr { ino, ..self.build_root_attributes() };
             let (timeout, name_timeout) = (DIRECTORY_NAME_TIMEOUT, DIRECTORY_NAME_TIMEOUT);
@@ -209,7 +241,7 @@ impl FileSystem {
         let id = name.parse().ok().filter(|_| requested.parent == DIRECTORY_INODE)?;
         let inode = {
             let mut writebacks = self.writebacks.lock();
-            let writeback = writebacks.0.get_mut(&id)?;
+            let writeback = writebacks.running.get_mut(&id)?;
             writeback.thread_id = Some(requested.thread_id);
             writeback.inode.clone()
         };
@@ -222,7 +254,7 @@ impl FileSystem {
     /// Answers the `open` of `inode_number` by `thread_id` if it belongs to a writeback.
     pub(crate) fn open_writeback(&self, inode_number: u64, thread_id: u32) -> Option<OpenedFile> {
         let writebacks = self.writebacks.lock();
-        let (&handle_id, _) = (writebacks.0.iter())
+        let (&handle_id, _) = (writebacks.running.iter())
             .find(|(_, it)| it.inode.number == inode_number && it.thread_id == Some(thread_id))?;
         let flags =
             FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_NOFLUSH;
@@ -231,6 +263,6 @@ impl FileSystem {
 
     /// Returns whether `handle_id` was that of a writeback.
     pub(crate) fn release_writeback(&self, handle_id: u64) -> bool {
-        self.writebacks.lock().0.remove(&handle_id).is_some()
+        self.writebacks.lock().running.remove(&handle_id).is_some()
     }
 }

@@ -1,26 +1,32 @@
 //! The file of a spool. Another thread makes its last write while the writer prepares the next one.
 
+use std::collections::VecDeque;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use rustix::io::Errno;
 
 /// On a fuller disk a write is not deferred, so that its caller gets the `ENOSPC`.
 const MIN_FREE_BYTES: u64 = 1 << 30;
+/// The limit on the bytes for which a full disk has no room.
+const MAX_OVERFLOW_BYTES: usize = 256 << 20;
 
 /// Its reads and writes take effect in the order of their calls.
 pub(crate) struct SpoolFile {
     file: File,
-    /// The offset and the bytes of the deferred write. They stay until it has succeeded.
-    deferred: Mutex<Option<(u64, Bytes)>>,
+    /// The offset and the bytes of each deferred write, oldest first. They stay until it has succeeded.
+    deferred: Mutex<VecDeque<(u64, Bytes)>>,
+    has_overflow: AtomicBool,
 }
 
 impl From<File> for SpoolFile {
     fn from(file: File) -> Self {
-        Self { file, deferred: Mutex::default() }
+        Self { file, deferred: Mutex::default(), has_overflow: false.into() }
     }
 }
 
@@ -31,26 +37,43 @@ impl SpoolFile {
         if !status.is_ok_and(|it| it.f_bavail.saturating_mul(it.f_frsize) >= MIN_FREE_BYTES) {
             return self.file.write_all_at(&data, offset);
         }
-        *self.deferred.lock() = Some((offset, data));
+        self.deferred.lock().push_back((offset, data));
         let file = self.clone();
         tokio::task::spawn_blocking(move || _ = file.flush_write());
         Ok(())
     }
 
+    /// Defers a write for which the disk has no room. Each later write fails until it has.
+    pub(super) fn keep_in_memory(&self, data: Bytes, offset: u64) -> io::Result<()> {
+        let mut deferred = self.deferred.lock();
+        let deferred_bytes = deferred.iter().map(|(_, data)| data.len()).sum::<usize>();
+        if deferred_bytes + data.len() > MAX_OVERFLOW_BYTES {
+            return Err(Errno::NOSPC.into());
+        }
+        deferred.push_back((offset, data));
+        self.has_overflow.store(true, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// Returns whether [`Self::keep_in_memory`] has ever succeeded.
+    pub(crate) fn has_overflow(&self) -> bool {
+        self.has_overflow.load(Ordering::Relaxed)
+    }
+
     /// Returns the file once it has every write.
     pub(crate) fn flush_write(&self) -> io::Result<&File> {
         let mut deferred = self.deferred.lock();
-        if let Some((offset, data)) = &*deferred {
+        while let Some((offset, data)) = deferred.front() {
             self.file.write_all_at(data, *offset)?;
+            deferred.pop_front();
         }
-        *deferred = None;
         Ok(&self.file)
     }
 
-    /// Returns the file, and gives up a write that still fails.
+    /// Returns the file, and gives up the writes that still fail.
     pub(super) fn end_writes(&self) -> &File {
         let _ = self.flush_write();
-        *self.deferred.lock() = None;
+        self.deferred.lock().clear();
         &self.file
     }
 
@@ -58,8 +81,8 @@ impl SpoolFile {
     pub(super) fn truncate(&self, length: u64) -> io::Result<()> {
         let mut deferred = self.deferred.lock();
         self.file.set_len(length)?;
-        deferred.take_if(|(offset, _)| *offset >= length);
-        if let Some((offset, data)) = &mut *deferred {
+        deferred.retain(|(offset, _)| *offset < length);
+        for (offset, data) in &mut *deferred {
             data.truncate((length - *offset) as usize);
         }
         Ok(())
@@ -68,11 +91,12 @@ impl SpoolFile {
 
 impl FileExt for SpoolFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
-        let deferred = self.deferred.lock().clone();
         let mut length = buffer.len();
-        if let Some((start, data)) = deferred {
-            match offset.checked_sub(start).map(|skipped| data.get(skipped as usize..)) {
-                Some(Some(bytes @ [_, ..])) => return io::Read::read(&mut &*bytes, buffer),
+        for (start, data) in self.deferred.lock().iter().rev() {
+            match offset.checked_sub(*start).map(|skipped| data.get(skipped as usize..)) {
+                Some(Some(bytes @ [_, ..])) => {
+                    return io::Read::read(&mut &*bytes, &mut buffer[..length]);
+                }
                 Some(_) => {}
                 None => length = length.min((start - offset) as usize),
             }
@@ -103,9 +127,26 @@ mod tests {
         assert_eq!(&buffer, b"bcde");
 
         let file = SpoolFile::from(path.reopen().unwrap());
-        *file.deferred.lock() = Some((2, "cdef".into()));
+        file.keep_in_memory("cdef".into(), 2).unwrap();
         file.truncate(4).unwrap();
         file.write_all_at(b"?", 3).unwrap();
         assert_eq!(std::fs::read(&path).unwrap(), b"abc?");
+    }
+
+    #[test]
+    fn later_bytes_in_memory_replace_earlier_ones_up_to_the_limit() {
+        let path = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&path, b"abc").unwrap();
+        let file = SpoolFile::from(path.reopen().unwrap());
+        for (data, offset) in [("1234", 2), ("X", 3), ("YZ", 5)] {
+            file.keep_in_memory(data.into(), offset).unwrap();
+        }
+        let error = file.keep_in_memory(vec![0; MAX_OVERFLOW_BYTES].into(), 7).unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::StorageFull);
+        let mut buffer = [0; 7];
+        file.read_exact_at(&mut buffer, 0).unwrap();
+        assert_eq!(&buffer, b"ab1X3YZ");
+        file.flush_write().unwrap();
+        assert_eq!(std::fs::read(&path).unwrap(), buffer);
     }
 }
