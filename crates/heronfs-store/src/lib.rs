@@ -7,7 +7,7 @@
 //! | `format` | The disk format version. |
 //! | `chunks/<blob id>.<chunk index>.<length>` | The data of a chunk, then a checksummed trailer. |
 //! | `chunks/<chunk file>.withdrawn` | An empty marker that keeps that file out of the inventory. |
-//! | `chunks/<number>.partial` | A chunk being written. [`Store::open`] removes it. |
+//! | `chunks/<number>.partial` | A chunk being written, or an empty spare file for one. [`Store::open`] removes it, unless it is an intact packed chunk. |
 //! | `segments.log` | Opaque metadata of each segment. |
 
 mod chunk_file;
@@ -20,6 +20,7 @@ mod layout;
 mod metadata_log;
 mod reader;
 mod recent_hashes;
+mod spare_files;
 mod store;
 mod writer;
 

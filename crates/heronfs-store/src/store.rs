@@ -26,6 +26,7 @@ use crate::layout::{
 };
 use crate::metadata_log::MetadataLog;
 use crate::recent_hashes::RecentHashes;
+use crate::spare_files::{SpareFiles, recover_partial_file};
 use crate::{ChunkFile, StoreError};
 
 /// Chunks leave this much of the file system free (a twentieth of a smaller one), so that the
@@ -71,6 +72,7 @@ struct Shared {
     /// Held while an inventory entry and its file change together.
     mutation_lock: Mutex<()>,
     recent_hashes: Mutex<RecentHashes>,
+    spare_files: Mutex<SpareFiles>,
     used_bytes: AtomicU64,
     reserve_bytes: AtomicU64,
     evictable_bytes: AtomicU64,
@@ -117,7 +119,7 @@ fn lock_directory(path: &Path) -> Result<File, StoreError> {
 }
 
 impl Store {
-    /// Creates or opens `data_directory`, locks it, removes partial chunks and reads the inventory,
+    /// Creates or opens `data_directory`, locks it, recovers or removes partial files and reads the inventory,
     /// which omits withdrawn files. Call it before anything else writes to the directory. A
     /// directory that has been opened before may be read-only.
     pub fn open(data_directory: &Path, options: StoreOptions) -> Result<Self, StoreError> {
@@ -130,7 +132,15 @@ impl Store {
         let chunk_directory = data_directory.join(CHUNK_DIRECTORY);
         create_private_directory(&chunk_directory)?;
         let mut listing = scan_chunk_directory(&chunk_directory, |_| true)?;
-        ignore_read_only(listing.partial_paths.iter().try_for_each(|it| remove_optional_file(it)))?;
+        let mut next_partial_number = 0;
+        for path in &listing.partial_paths {
+            listing.chunks.extend(recover_partial_file(path)?.map(|it| (it.chunk_id, it.length)));
+            // A file that has stayed may be a chunk, and must not be overwritten.
+            let number = path.file_stem().and_then(|stem| stem.to_str()?.parse::<u32>().ok());
+            next_partial_number = next_partial_number.max(number.map_or(0, |it| u64::from(it) + 1));
+        }
+        listing.chunks.sort_unstable();
+        listing.chunks.dedup();
         listing.chunks.retain(|chunk| !listing.marked_chunks.remove(chunk));
         for (chunk_id, length) in listing.marked_chunks {
             let path = chunk_directory.join(format_marker_name(chunk_id, length));
@@ -154,9 +164,10 @@ impl Store {
             inventory: Mutex::new(inventory),
             mutation_lock: Mutex::new(()),
             recent_hashes: Mutex::default(),
+            spare_files: Mutex::default(),
             reserve_bytes: AtomicU64::new(0),
             evictable_bytes: AtomicU64::new(0),
-            next_partial_number: AtomicU64::new(0),
+            next_partial_number: AtomicU64::new(next_partial_number),
             metadata_log: Mutex::new(metadata_log),
         })))
     }
@@ -230,6 +241,10 @@ impl Store {
 
     pub(crate) fn lock_recent_hashes(&self) -> parking_lot::MutexGuard<'_, RecentHashes> {
         self.0.recent_hashes.lock()
+    }
+
+    pub(crate) fn lock_spare_files(&self) -> parking_lot::MutexGuard<'_, SpareFiles> {
+        self.0.spare_files.lock()
     }
 
     /// Re-hashes a chunk from the disk. A corrupt chunk stays until the caller deletes it.
@@ -371,7 +386,7 @@ impl Store {
         self.0.used_bytes.fetch_sub(bytes, Ordering::Relaxed);
     }
 
-    /// Adds a chunk to the inventory, after the fsyncs of its file and of its directory entry.
+    /// Adds a chunk to the inventory, after the fsyncs of its file and of a directory entry for it.
     pub(crate) fn publish_chunk(&self, chunk_id: ChunkId, length: u32) -> Result<(), StoreError> {
         let _guard = self.0.mutation_lock.lock();
         // The deletion of an earlier copy may have removed the file since the rename.

@@ -44,6 +44,8 @@ struct PartialChunk<'a> {
     length: u32,
     chunk_hash: Hash,
     path: PathBuf,
+    /// The directory entry of `path` is durable.
+    is_spare: bool,
     is_renamed: bool,
 }
 
@@ -67,7 +69,7 @@ impl Store {
 
     /// Writes the concatenation of `pieces`, which the caller has verified against `block_hashes`.
     /// It replaces any stored copy, and is in the inventory only after the fsyncs of its data and
-    /// its directory entry.
+    /// its directory entry, or of that of a [spare file](Self::refill_spare_files).
     pub fn write_verified_chunk(
         &self,
         chunk_id: ChunkId,
@@ -86,7 +88,8 @@ impl Store {
         chunks: Vec<VerifiedChunk<impl AsRef<[u8]>>>,
         stored_ids: &mut Vec<ChunkId>,
     ) -> Result<(), StoreError> {
-        let files = chunks.into_iter().map(|chunk| self.write_partial_chunk(chunk));
+        let is_alone = chunks.len() == 1;
+        let files = chunks.into_iter().map(|chunk| self.write_partial_chunk(chunk, is_alone));
         let mut files = files.collect::<Result<Vec<_>, _>>()?;
         for (_, file) in files.iter().skip(1) {
             // This starts the writeback, so the journal commit of the first fsync covers all files.
@@ -104,7 +107,9 @@ impl Store {
                 hashes.insert_hash(partial.chunk_id, partial.chunk_hash, &metadata);
             }
         }
-        sync_directory(self.chunk_directory())?;
+        if files.iter().any(|(partial, _)| !partial.is_spare) {
+            sync_directory(self.chunk_directory())?;
+        }
         for (partial, _) in files {
             self.publish_chunk(partial.chunk_id, partial.length)?;
             stored_ids.push(partial.chunk_id);
@@ -112,10 +117,12 @@ impl Store {
         Ok(())
     }
 
-    /// Writes `chunk` and its trailer to a new file, without an fsync.
+    /// Writes `chunk` and its trailer to a partial file, without an fsync. A chunk that `is_alone` shares
+    /// no fsync of the directory, so it may take a spare file.
     fn write_partial_chunk(
         &self,
         chunk: VerifiedChunk<impl AsRef<[u8]>>,
+        is_alone: bool,
     ) -> Result<(PartialChunk<'_>, File), StoreError> {
         let byte_count = chunk.count_bytes();
         let VerifiedChunk { chunk_id, pieces, block_hashes } = chunk;
@@ -127,10 +134,20 @@ impl Store {
         slices.push(IoSlice::new(&trailer));
 
         self.reserve_space(get_footprint(length))?;
-        let path = self.allocate_partial_path();
-        let partial =
-            PartialChunk { store: self, chunk_id, length, chunk_hash, path, is_renamed: false };
-        let mut file = open_private_file(&partial.path, true)?;
+        let (path, file) =
+            is_alone.then(|| self.take_spare_file(chunk_id, length)).flatten().unzip();
+        let (is_spare, path) =
+            (path.is_some(), path.unwrap_or_else(|| self.allocate_partial_path()));
+        let partial = PartialChunk {
+            store: self,
+            chunk_id,
+            length,
+            chunk_hash,
+            path,
+            is_spare,
+            is_renamed: false,
+        };
+        let mut file = file.map_or_else(|| open_private_file(&partial.path, true), Ok)?;
         if byte_count >= MIN_PREALLOCATED_BYTES {
             // This saves one of 5 disk requests on ext4. The write reports a lack of space.
             let _ =

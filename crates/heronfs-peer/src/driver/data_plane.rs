@@ -92,6 +92,13 @@ impl DataPlane {
         let job = DiskJob { class, byte_count, is_write: true };
         let (stored_ids, result) = disk.run_queued(job, write).await;
         super::memory::record_transfer_end();
+        if disk.store().needs_spare_files() {
+            let disk = disk.clone();
+            // The writes report the errors of the disk.
+            tokio::spawn(async move {
+                disk.run_blocking(Priority::Foreground, Store::refill_spare_files).await
+            });
+        }
         let result = match result {
             Ok(true) => Ok(()),
             Ok(false) => Err(UploadFailure::Invalid),

@@ -15,7 +15,7 @@ use super::*;
 
 /// What one `fsync` made durable.
 #[derive(Debug, PartialEq)]
-enum Synced {
+pub(super) enum Synced {
     File { content: Vec<u8> },
     Directory { entries: Vec<PathBuf> },
 }
@@ -61,7 +61,7 @@ extern "C" fn fsync(descriptor: c_int) -> c_int {
     -1
 }
 
-fn record_syncs<T>(
+pub(super) fn record_syncs<T>(
     failure: Option<(usize, Errno)>,
     action: impl FnOnce() -> T,
 ) -> (T, Vec<Synced>) {

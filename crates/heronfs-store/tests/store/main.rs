@@ -4,6 +4,7 @@ mod chunks;
 mod durability;
 mod health;
 mod metadata;
+mod spare_files;
 
 use std::path::Path;
 
