@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use heronfs_client::sequence::{
-    Allocation, BlobUpload, CopyCheck, MutateCall, SegmentCopies, Splice, StoredBlob,
+    Allocation, BlobUpload, Copies, CopyCheck, MutateCall, SegmentCopies, Splice, StoredBlob,
 };
 use heronfs_client::{Group, Result};
 use heronfs_proto::control::{
@@ -17,7 +17,7 @@ use heronfs_proto::index::{
 use heronfs_proto::{BlobId, BootTime, Capability, Contact, Hash, SegmentId, VolumeId};
 use heronfs_routing::Router;
 use heronfs_routing::testing::{ScriptedDriver, build_contact};
-use heronfs_transfer::UploadError;
+use heronfs_transfer::{StoredCopies, UploadError};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 const BLOB_ID: BlobId = BlobId { volume_id: VolumeId(1), epoch: 1, sequence: 1 };
@@ -26,6 +26,10 @@ type CallResult = Option<Result<Response, CallError>>;
 
 fn list_contacts(indexes: impl IntoIterator<Item = u16>) -> Vec<Contact> {
     indexes.into_iter().map(build_contact).collect()
+}
+
+fn build_forwarded_copies(holders: Vec<Contact>) -> StoredCopies {
+    StoredCopies { holders, directly_sent_at: None }
 }
 
 fn create_router() -> Router {
@@ -120,6 +124,47 @@ fn commit_is_sent_only_when_3_live_peers_confirm_every_chunk() {
     assert_eq!(run_with_bitmaps(&[(10, 0b11), (12, 0b11), (15, 0b01)]), (4, false));
     assert_eq!(run_with_bitmaps(&[(10, 0b11), (12, 0b11), (14, 0b10), (15, 0b01)]), (0, true));
     assert_eq!(run_with_bitmaps(&[(10, 0b11), (20, 0b11), (21, 0b11)]), (0, true), "after repair");
+}
+
+#[test]
+fn only_recent_direct_replies_for_every_chunk_replace_the_confirmation() {
+    // Each upload has its blob's sequence number, and the age in ms of its direct replies.
+    let is_confirmation_sent = |uploads: &[(u64, Option<u64>)]| {
+        let (mut driver, router) = (ScriptedDriver::default(), create_router());
+        driver.now += Duration::from_secs(1);
+        let mut copies = Copies::new();
+        for &(sequence, age_ms) in uploads {
+            let blob_id = BlobId { sequence, ..BLOB_ID };
+            let allocation = Allocation { blob_id, ..build_allocation(driver.now) };
+            let mut upload = BlobUpload::new(driver.now, &router, allocation, TIMEOUT);
+            upload.set_first_placement(list_contacts(10..16));
+            let chunk_id = upload.add_chunk(driver.now, Hash([0; 32]), 10);
+            upload.end_input(driver.now);
+            let holders = upload.poll_transfer().unwrap().candidates.to_vec();
+            let directly_sent_at =
+                age_ms.map(|it| BootTime::ZERO + Duration::from_millis(1000 - it));
+            let result = Ok(StoredCopies { holders, directly_sent_at });
+            upload.handle_transfer_result(driver.now, chunk_id, result);
+            let blob = driver.run_procedure(upload, |_, _, _| None).unwrap();
+            blob.copies.iter().for_each(|(id, it)| copies.entry(*id).or_default().merge(it));
+        }
+        let mutations = vec![Mutation::ConfirmRecovery];
+        let call = MutateCall::new(driver.now, &router, Group::Root, mutations, copies, 9, TIMEOUT);
+        let outcome = driver.run_procedure(call, |_, target, request| answer_call(target, request));
+        let is_sent = driver.calls.iter().any(|it| matches!(it.1, Request::CompareCopies(_)));
+        assert_eq!(outcome.is_ok(), !is_sent, "no scripted holder confirms a digest");
+        is_sent
+    };
+    let (packed, other_pack) = (BlobId::PACK_MARK, BlobId::PACK_MARK + 64);
+    assert!(!is_confirmation_sent(&[(packed, Some(0))]));
+    assert!(!is_confirmation_sent(&[(packed, Some(0)), (packed + 1, Some(50))]));
+    assert!(is_confirmation_sent(&[(packed, None)]), "a forwarder can forge the replies");
+    assert!(is_confirmation_sent(&[(packed, Some(101))]), "the holders may have failed since");
+    assert!(is_confirmation_sent(&[(1, Some(0))]), "a holder can have release 0.2.0");
+    for other in [(packed + 1, None), (packed + 1, Some(101)), (other_pack, None)] {
+        assert!(is_confirmation_sent(&[(packed, Some(0)), other]), "{other:?}");
+        assert!(is_confirmation_sent(&[other, (packed, Some(0))]), "{other:?}");
+    }
 }
 
 #[test]
@@ -349,7 +394,11 @@ fn run_upload(
         while let Some(transfer) = upload.poll_transfer() {
             let (chunk_id, holders) = (transfer.chunk_id, transfer.candidates.to_vec());
             let error = UploadError::TooFewHolders { chunk_id, stored_count: 2, failure: None };
-            let result = if is_stored(driver.now) { Ok(holders) } else { Err(error) };
+            let result = if is_stored(driver.now) {
+                Ok(build_forwarded_copies(holders))
+            } else {
+                Err(error)
+            };
             upload.handle_transfer_result(driver.now, chunk_id, result);
         }
         if remaining_count == 0 && driver.now - BootTime::ZERO >= input_duration {
@@ -405,7 +454,11 @@ fn run_upload_with_rejecting_seed(outage: Duration, error: CallError) -> Result<
     loop {
         while let Some(transfer) = upload.poll_transfer() {
             let holders = transfer.candidates.to_vec();
-            upload.handle_transfer_result(driver.now, transfer.chunk_id, Ok(holders));
+            upload.handle_transfer_result(
+                driver.now,
+                transfer.chunk_id,
+                Ok(build_forwarded_copies(holders)),
+            );
         }
         if let Some(outcome) = driver.run_step(&mut upload, answer) {
             return outcome;
@@ -607,7 +660,11 @@ fn write_needs_no_repair_if_a_holder_stalls_and_a_skipped_one_is_healthy() {
             for port in ports {
                 *bitmaps.entry(port).or_default() |= transfer.chunk_id.bit();
             }
-            upload.handle_transfer_result(driver.now, transfer.chunk_id, Ok(list_contacts(ports)));
+            upload.handle_transfer_result(
+                driver.now,
+                transfer.chunk_id,
+                Ok(build_forwarded_copies(list_contacts(ports))),
+            );
         }
         let step = driver.run_step(&mut upload, |_, target, request| answer_call(target, request));
         if let Some(outcome) = step {
@@ -637,8 +694,10 @@ fn holder_counts_only_with_the_expected_content_unless_its_release_cannot_compar
     // Holders 10 and 11 have the content, and the marker is that of all other peers.
     for (other_marker, is_confirmed) in [(Some(1), true), (Some(2), false), (None, true)] {
         let holders = list_contacts(10..16).into_iter().collect();
-        let copies =
-            [(segment_id, SegmentCopies { chunks: 0b11, holders, hashes: build_hashes(1) })];
+        let copies = [(
+            segment_id,
+            SegmentCopies { chunks: 0b11, holders, hashes: build_hashes(1), confirmed_at: None },
+        )];
         let mut driver = ScriptedDriver::default();
         let check =
             CopyCheck::new(driver.now, &create_router(), copies.into(), driver.now + TIMEOUT);

@@ -242,6 +242,24 @@ fn copy_is_confirmed_only_while_it_is_durable_intact_and_not_leaving() {
 }
 
 #[test]
+fn direct_upload_of_a_packed_chunk_fails_if_the_copy_has_stopped_counting_meanwhile() {
+    let chunk_id =
+        ChunkId { blob_id: BlobId { sequence: BlobId::PACK_MARK, ..CHUNK_ID.blob_id }, index: 0 };
+    for (input, expected) in [
+        (None, Ok(())),
+        (Some(PeerInput::Leave), Err(UploadFailure::Leaving)),
+        (Some(PeerInput::DiskChecked(Some("gone".to_owned()))), Err(UploadFailure::Disk)),
+    ] {
+        let mut cluster = Cluster::start(4);
+        cluster.store_chunk(0);
+        cluster.cores[0].begin_upload(cluster.now, chunk_id).unwrap();
+        input.into_iter().for_each(|input| cluster.send_input(0, input));
+        cluster.send_input(0, PeerInput::UploadFinished(chunk_id, Some(1)));
+        assert_eq!(cluster.cores[0].confirm_direct_upload(cluster.now, chunk_id), expected);
+    }
+}
+
+#[test]
 fn withdrawn_chunk_is_restored_only_after_its_deletion_has_finished() {
     let mut cluster = Cluster::start(4);
     cluster.store_chunk(0);

@@ -11,12 +11,12 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, WeakShared};
 use heronfs_proto::hash_tree::hash_blocks;
 use heronfs_proto::transfer::Bundle;
-use heronfs_proto::{ChunkBitmap, ChunkId, ChunkSize, Contact, SegmentId};
+use heronfs_proto::{ChunkBitmap, ChunkId, ChunkSize, SegmentId};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
-use crate::{Chain, OutgoingChunk, UploadError, Uploader};
+use crate::{Chain, OutgoingChunk, StoredCopies, UploadError, Uploader};
 
 /// While at most this many small chunks are in progress, each is sent alone and at once.
 const MAX_UNBUNDLED_COUNT: usize = 4;
@@ -26,7 +26,7 @@ const MAX_COLLECTION_DURATION: Duration = Duration::from_millis(20);
 /// A longer bundle would save little for each byte.
 const MAX_BUNDLE_BYTES: u64 = 512 << 10;
 
-type Holders = Result<Vec<Contact>, UploadError>;
+type Holders = Result<StoredCopies, UploadError>;
 type PendingHolders = BoxFuture<'static, Holders>;
 
 /// Uploads the chunks of packed blobs.
@@ -69,7 +69,10 @@ impl Bundler {
     pub async fn upload_chunk(&self, chain: &Chain, chunk: OutgoingChunk) -> Holders {
         let (chunk_id, _token) = (chunk.chunk_id, self.chunks.token());
         if self.chunks.len() <= MAX_UNBUNDLED_COUNT {
-            return self.uploads.track_future(self.uploader.upload_chunk(chain, chunk)).await;
+            return self
+                .uploads
+                .track_future(self.uploader.upload_queued_chunk(chain, chunk, None))
+                .await;
         }
         self.add_chunk(chain, chunk).await.map_err(|error| match error {
             UploadError::Denied(_) => UploadError::Denied(chunk_id),

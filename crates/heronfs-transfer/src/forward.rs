@@ -114,7 +114,7 @@ async fn send_to_holder(
     if find_bypass(&bypasses.borrow(), holder.peer_id).is_some() {
         return Err(UploadFailure::Slow);
     }
-    let total_count = header.digest.block_hashes.len();
+    let (total_count, is_last) = (header.digest.block_hashes.len(), header.downstream.is_empty());
     let (stream, mut events) = pool.open_stream(holder, header)?;
     let (mut block_count, mut bypass_count) = (0, 0);
     let (mut is_received, mut replace_at) = (false, None);
@@ -122,6 +122,8 @@ async fn send_to_holder(
         tokio::select! {
             biased;
             event = events.receive_event() => match event? {
+                // A holder that forwards nothing can report only for itself.
+                Some(event) if is_last && event.peer_id != holder.peer_id => {}
                 Some(event) => {
                     is_received |= event.peer_id == holder.peer_id
                         && !matches!(event.state, CopyState::Contended(_));

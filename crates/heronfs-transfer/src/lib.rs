@@ -30,7 +30,7 @@ pub use chain::Chain;
 pub use digest::BlockVerifier;
 pub use heronfs_memory::PooledBuffer;
 pub use server::{BlockTraffic, ChunkSink, UploadServer, read_block};
-pub use uploader::{OutgoingChunk, UploadError, Uploader};
+pub use uploader::{OutgoingChunk, StoredCopies, UploadError, Uploader};
 pub use window::{Window, WindowPermit};
 
 /// Keeps the buffers of a running upload, up to one window.

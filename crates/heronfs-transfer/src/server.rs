@@ -13,7 +13,7 @@ use heronfs_proto::transfer::{
     Bypass, ChunkHeader, Contention, CopyState, HolderEvent, HolderLoad, MAX_CHAIN_LENGTH,
     StreamId, UploadFailure, UploadFrame, UploadReply, WriterId,
 };
-use heronfs_proto::{BLOCK_BYTES, BootTime, ChunkSize, Identity, PeerId};
+use heronfs_proto::{BLOCK_BYTES, BootTime, ChunkSize, Identity, PeerId, Role};
 use tokio::io::AsyncWriteExt;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -60,10 +60,12 @@ pub trait ChunkSink: Send + Sync + 'static {
 
     /// Stores an upload whose first block may not have arrived yet, and returns `Ok` only after all its
     /// chunks are fsynced. `blocks` yields the verified blocks, or `None` if the upload is cancelled.
-    /// The future is polled to completion. A chunk that is refused is still forwarded.
+    /// The future is polled to completion. A chunk that is refused is still forwarded. If it
+    /// `is_from_writer`, no forwarder can have changed it.
     fn store_chunk(
         &self,
         header: &ChunkHeader,
+        is_from_writer: bool,
         blocks: impl Future<Output = Option<Vec<Bytes>>> + Send,
     ) -> impl Future<Output = Result<(), UploadFailure>> + Send;
 
@@ -334,6 +336,7 @@ impl<S: ChunkSink> UploadServer<S> {
             pool: self.pool.clone(),
             session: session.clone(),
             stream_id,
+            is_from_writer: sender.role != Role::Peer,
             cancellation,
             slow_store_count: self.slow_store_count.clone(),
             permit,
@@ -356,6 +359,7 @@ struct StreamTask<S> {
     pool: HopPool,
     session: Arc<Session>,
     stream_id: StreamId,
+    is_from_writer: bool,
     cancellation: CancellationToken,
     slow_store_count: Arc<AtomicU32>,
     permit: OwnedSemaphorePermit,
@@ -398,7 +402,7 @@ impl<S: ChunkSink> StreamTask<S> {
             Some(blocks)
         };
         let storing = async {
-            let result = self.sink.store_chunk(&header, receiving).await;
+            let result = self.sink.store_chunk(&header, self.is_from_writer, receiving).await;
             match receipt_time.get().map(|time| time.elapsed() >= SLOW_STORE_DURATION) {
                 Some(true) => drop(self.slow_store_count.fetch_add(1, Ordering::Relaxed)),
                 Some(false) => self.slow_store_count.store(0, Ordering::Relaxed),

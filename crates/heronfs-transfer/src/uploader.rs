@@ -63,6 +63,16 @@ pub struct OutgoingChunk {
     pub capability: Capability,
 }
 
+/// The result of an upload.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StoredCopies {
+    /// The holders that are reported to have verified and fsynced the chunk.
+    pub holders: Vec<Contact>,
+    /// The start of the upload, if each of `holders` has reported that itself, on its own connection.
+    /// Otherwise a forwarder can have forged the reports.
+    pub directly_sent_at: Option<BootTime>,
+}
+
 /// A chunk is not stored on enough holders.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum UploadError {
@@ -106,6 +116,8 @@ struct UploaderState {
 struct Outcome {
     stored: Vec<Contact>,
     failures: Vec<UploadFailure>,
+    /// Whether any attempt had a forwarder.
+    is_forwarded: bool,
     /// Whether the last attempt replaced a contended holder.
     has_replacements: bool,
     /// Whether another attempt would make a copy on a good tier that the placement intends.
@@ -155,7 +167,7 @@ impl Uploader {
         chain: &Chain,
         chunk: OutgoingChunk,
     ) -> Result<Vec<Contact>, UploadError> {
-        self.upload_queued_chunk(chain, chunk, None).await
+        Ok(self.upload_queued_chunk(chain, chunk, None).await?.holders)
     }
 
     /// Like [`Self::upload_chunk`], and drops `queue_permit` when the transmission starts.
@@ -164,7 +176,7 @@ impl Uploader {
         chain: &Chain,
         chunk: OutgoingChunk,
         queue_permit: Option<WindowPermit>,
-    ) -> Result<Vec<Contact>, UploadError> {
+    ) -> Result<StoredCopies, UploadError> {
         self.upload_bundle(chain, chunk, None, queue_permit).await
     }
 
@@ -175,7 +187,8 @@ impl Uploader {
         chunk: OutgoingChunk,
         bundle: Option<Bundle>,
         queue_permit: Option<WindowPermit>,
-    ) -> Result<Vec<Contact>, UploadError> {
+    ) -> Result<StoredCopies, UploadError> {
+        let started_at = BootTime::now();
         let OutgoingChunk { chunk_id, data, block_hashes, capability } = chunk;
         let blocks = data.chunks(BLOCK_BYTES).map(|block| data.slice_ref(block)).collect();
         let (_, blocks) = watch::channel(blocks);
@@ -206,7 +219,8 @@ impl Uploader {
                 self.0.run_attempt(chain, header.clone(), blocks.clone(), &mut outcome).await;
             }
             if outcome.stored.len() >= MIN_COPIES.into() {
-                return Ok(outcome.stored);
+                let directly_sent_at = (!outcome.is_forwarded).then_some(started_at);
+                return Ok(StoredCopies { holders: outcome.stored, directly_sent_at });
             }
             match outcome.failures.as_slice() {
                 [] => break,
@@ -291,6 +305,7 @@ impl UploaderState {
         let queued_bytes = self.transmit_window.get_used_bytes().max(share_bytes);
         let _token = self.attempts.token();
         let is_direct = queued_bytes <= BLOCK_BYTES && self.attempts.len() <= MAX_DIRECT_ATTEMPTS;
+        outcome.is_forwarded |= !is_direct;
         let chunk = ChunkStart { rotation, length, queued_bytes, chain_bytes, is_direct };
         let stored = std::mem::take(&mut outcome.stored);
         let attempt =

@@ -8,7 +8,9 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use heronfs_net::{Network, NewCluster, create_cluster};
 use heronfs_proto::hash_tree::hash_blocks;
-use heronfs_proto::transfer::{ChunkHeader, Contention, UploadFailure};
+use heronfs_proto::transfer::{
+    ChunkHeader, Contention, CopyState, HolderEvent, UploadFailure, UploadFrame, UploadReply,
+};
 use heronfs_proto::{
     AvailabilityTier, BLOCK_BYTES, BlobId, Capability, ChunkId, ChunkSize, ClusterParameters,
     Contact, Identity, Role, VolumeId,
@@ -73,6 +75,7 @@ impl ChunkSink for MemorySink {
     async fn store_chunk(
         &self,
         header: &ChunkHeader,
+        _is_from_writer: bool,
         blocks: impl Future<Output = Option<Vec<Bytes>>> + Send,
     ) -> Result<(), UploadFailure> {
         if self.behavior == Behavior::Full {
@@ -257,6 +260,42 @@ async fn best_six_candidates_store_a_chunk_that_is_sent_once_unless_it_is_a_lone
 }
 
 #[tokio::test]
+async fn only_an_upload_without_a_forwarder_has_the_time_of_its_direct_replies() {
+    let fixture = Fixture::start(6, &[]);
+    for (index, length, is_direct) in [(0, BLOCK_BYTES, true), (1, BLOCK_BYTES + 1, false)] {
+        let upload =
+            fixture.uploader.upload_queued_chunk(&fixture.chain, build_chunk(index, length), None);
+        assert_eq!(upload.await.unwrap().directly_sent_at.is_some(), is_direct);
+    }
+}
+
+#[tokio::test]
+async fn holder_of_a_direct_upload_cannot_report_the_copies_of_others() {
+    let fixture = Fixture::start(2, &[(0, Behavior::Silent), (1, Behavior::Silent)]);
+    let network = Network::new(&fixture.cluster.peer).unwrap();
+    let mut listener = network.listen("127.0.0.1:0".parse().unwrap()).unwrap();
+    let own = Contact { peer_id: network.identity().key_id, address: listener.local_address() };
+    let contacts = vec![own, fixture.holders[0].contact, fixture.holders[1].contact];
+    let report_all_copies = async {
+        let (mut reader, mut writer) = listener.accept().await.into_split();
+        let UploadFrame::Begin(id, _) = reader.read_frame().await.unwrap() else { panic!() };
+        for &Contact { peer_id, .. } in &contacts {
+            let event = HolderEvent { peer_id, state: CopyState::Stored };
+            writer.write_frame(&UploadReply::Event(id, event)).await.unwrap();
+        }
+        writer.write_frame(&UploadReply::End(id)).await.unwrap();
+        (reader, writer)
+    };
+    let chain = Chain::new(contacts.clone(), 3);
+    let upload = fixture.uploader.upload_chunk(&chain, build_chunk(0, 10));
+    let (result, _connection) = tokio::join!(upload, report_all_copies);
+    assert!(
+        matches!(result, Err(UploadError::TooFewHolders { stored_count: 1, .. })),
+        "{result:?}"
+    );
+}
+
+#[tokio::test]
 async fn small_chunks_share_connections() {
     let fixture = Fixture::start(6, &[]);
     let uploads = stream::iter(0..1000).map(|index| fixture.upload_chunk(index, 100));
@@ -282,7 +321,7 @@ impl Fixture {
     ) -> Vec<Result<usize, UploadError>> {
         let bundler = Bundler::new(self.uploader.clone(), get_chunk_size());
         let uploads = chunks.map(async |chunk| {
-            let stored = bundler.upload_chunk(&self.chain, chunk.clone()).await?;
+            let stored = bundler.upload_chunk(&self.chain, chunk.clone()).await?.holders;
             for holder in self.holders.iter().filter(|holder| stored.contains(&holder.contact)) {
                 assert!(holder.sink.chunks.lock().unwrap()[&chunk.chunk_id] == chunk.data);
             }
@@ -346,7 +385,7 @@ async fn bundle_outlasts_the_cancellation_of_its_first_chunk() {
     }
     let last_upload = uploads.pop().unwrap();
     drop(uploads);
-    assert_eq!(last_upload.await.unwrap().len(), 3);
+    assert_eq!(last_upload.await.unwrap().holders.len(), 3);
     assert!(fixture.holders[0].sink.headers.lock().unwrap().iter().any(|it| it.bundle.is_some()));
 }
 

@@ -124,6 +124,8 @@ impl Simulation {
                 let is_mutation =
                     matches!(*request, Request::Index { request: IndexRequest::Mutate { .. }, .. });
                 self.counters.mutation_count += u64::from(is_mutation);
+                self.counters.confirmation_count +=
+                    u64::from(matches!(*request, Request::CompareCopies(_)));
                 if let Request::Index { request: IndexRequest::Query { query, .. }, .. } = &*request
                 {
                     let counters = &mut self.counters;
@@ -137,7 +139,10 @@ impl Simulation {
                     PeerInput::Request(RequestToken(token), identity, *request),
                 );
             }
-            CallRequest::Store(chunk_id, _) => self.begin_upload(host_id, token, chunk_id),
+            CallRequest::Store(chunk_id, head_id) => {
+                let is_from_writer = head_id == self.hosts[host_id.0].peer_id();
+                self.begin_upload(host_id, token, chunk_id, is_from_writer)
+            }
             CallRequest::Read(request) => self.handle_read_request(host_id, token, request),
         }
     }

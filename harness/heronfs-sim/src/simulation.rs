@@ -35,6 +35,8 @@ pub struct Counters {
     pub message_bytes: u64,
     /// The mutation requests that reached a peer, repeats included.
     pub mutation_count: u64,
+    /// The same for the requests to confirm copies with their content.
+    pub confirmation_count: u64,
     /// The queries about the status of blobs that reached a peer, hedges included.
     pub status_query_count: u64,
     /// The same for the hashes of segments.

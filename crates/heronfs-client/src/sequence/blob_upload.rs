@@ -17,7 +17,7 @@ use heronfs_ring::SWARM_PEERS_PER_SIDE;
 use heronfs_routing::{
     CallId, CallSet, IndexCall, Lookup, Output, Procedure, Router, RoutingError,
 };
-use heronfs_transfer::UploadError;
+use heronfs_transfer::{StoredCopies, UploadError};
 
 use super::{Allocation, SegmentCopies};
 use crate::{Error, Result};
@@ -233,13 +233,17 @@ impl BlobUpload {
         &mut self,
         now: BootTime,
         chunk_id: ChunkId,
-        result: Result<Vec<Contact>, UploadError>,
+        result: Result<StoredCopies, UploadError>,
     ) {
         match result {
-            Ok(holders) => {
+            Ok(StoredCopies { holders, directly_sent_at }) => {
                 let copies = self.copies.entry(chunk_id.segment_id()).or_default();
                 copies.chunks |= chunk_id.bit();
+                let peer_count = BTreeSet::from_iter(holders.iter().map(|it| it.peer_id)).len();
                 copies.holders.extend(holders);
+                // A packed blob has one chunk, and no holder of release 0.2.0, which checks less.
+                copies.confirmed_at = directly_sent_at
+                    .filter(|_| chunk_id.blob_id.is_packed() && peer_count >= MIN_COPIES.into());
                 self.unstored_chunk_count -= 1;
                 (self.last_error, self.full_since) = (None, None);
                 self.progress_at = now;

@@ -42,6 +42,21 @@ pub struct SegmentCopies {
     pub holders: BTreeSet<Contact>,
     /// A holder counts only if it has the same content in those of these chunks that it stores.
     pub hashes: SegmentHashes,
+    /// Present if, since this time, 3 holders have each confirmed `chunks` in their own reply to the upload.
+    pub confirmed_at: Option<BootTime>,
+}
+
+impl SegmentCopies {
+    /// Adds `other`, which are further chunks of the same segment.
+    pub fn merge(&mut self, other: &Self) {
+        self.confirmed_at = match self.chunks {
+            0 => other.confirmed_at,
+            _ => self.confirmed_at.zip(other.confirmed_at).map(|(own, added)| own.min(added)),
+        };
+        self.chunks |= other.chunks;
+        self.hashes.merge(&other.hashes);
+        self.holders.extend(&other.holders);
+    }
 }
 
 /// The chunks to confirm, by segment.

@@ -24,6 +24,9 @@ const ABORT_TIMEOUT_DIVISOR: u32 = 4;
 /// The number of random bits in the nonce of a request.
 const RANDOM_NONCE_BITS: u32 = 96;
 
+/// The replies to an upload that began this recently replace the confirmation. After a slower upload
+/// one more round trip matters little.
+const MAX_RECEIPT_AGE: Duration = Duration::from_millis(100);
 /// After a commit that took longer than this, the copies are confirmed again before it is reported.
 const MAX_UNCHECKED_COMMIT_DURATION: Duration = Duration::from_secs(1);
 /// That check gets at least this long, even if the commit has used the whole timeout.
@@ -136,7 +139,11 @@ impl MutateCall {
         if self.has_base() {
             deadline = deadline.min(now + Splice::CONFIRMATION_TIMEOUT);
         }
-        Phase::Confirm(CopyCheck::new(now, &self.router, self.copies.clone(), deadline))
+        // All or none, because the replies would age while other segments are confirmed.
+        let is_confirmed = (self.copies.values())
+            .all(|copies| copies.confirmed_at.is_some_and(|time| now - time <= MAX_RECEIPT_AGE));
+        let copies = if is_confirmed { Copies::new() } else { self.copies.clone() };
+        Phase::Confirm(CopyCheck::new(now, &self.router, copies, deadline))
     }
 
     /// Returns whether this is an edit that shares chunks. Missing copies of those may never

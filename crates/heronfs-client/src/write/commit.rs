@@ -223,10 +223,7 @@ impl Client {
         let uploaded = contents.iter().filter_map(|it| Some(&it.blob.as_ref()?.0.copies));
         let reused = contents.iter().filter_map(|it| Some(&it.splice.as_ref()?.copies));
         for (segment_id, added) in uploaded.chain(reused).flatten() {
-            let segment = copies.entry(*segment_id).or_default();
-            segment.chunks |= added.chunks;
-            segment.hashes.merge(&added.hashes);
-            segment.holders.extend(&added.holders);
+            copies.entry(*segment_id).or_default().merge(added);
         }
         let results = match self.run_mutations(volume.into(), mutations, copies).await {
             Ok(results) => results,

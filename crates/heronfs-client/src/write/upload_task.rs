@@ -9,7 +9,7 @@ use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use heronfs_proto::path::Name;
 use heronfs_proto::{BootTime, ChunkId, Contact, FeatureLevel, SegmentId};
-use heronfs_transfer::{Bundler, Chain, OutgoingChunk, UploadError};
+use heronfs_transfer::{Bundler, Chain, OutgoingChunk, StoredCopies, UploadError};
 use tokio::sync::{mpsc, watch};
 
 use super::allocation::PendingBlob;
@@ -74,8 +74,8 @@ pub(super) async fn upload_blob(
         tokio::select! {
             biased;
             Some((chunk_id, result)) = transfers.next() => {
-                if let Ok(holders) = &result && let Some(chunk) = unstored_chunks.remove(&chunk_id) {
-                    client.progress().add_uploaded_bytes(chunk.data.len() as u64, holders.len());
+                if let Ok(copies) = &result && let Some(chunk) = unstored_chunks.remove(&chunk_id) {
+                    client.progress().add_uploaded_bytes(chunk.data.len() as u64, copies.holders.len());
                 }
                 upload.handle_transfer_result(BootTime::now(), chunk_id, result);
                 if upload.is_segment_stored(chunk_id.segment_id()) {
@@ -107,7 +107,7 @@ fn transfer_chunk<'a>(
     chain: Chain,
     transfer: ChunkTransfer,
     chunk: &mut HashedChunk,
-) -> BoxFuture<'a, (ChunkId, Result<Vec<Contact>, UploadError>)> {
+) -> BoxFuture<'a, (ChunkId, Result<StoredCopies, UploadError>)> {
     let ChunkTransfer { chunk_id, capability, .. } = transfer;
     let (data, block_hashes) = (chunk.data.clone(), chunk.block_hashes.clone());
     let queue_permit = chunk.permits.queue.take();

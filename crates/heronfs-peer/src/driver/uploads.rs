@@ -87,6 +87,7 @@ impl ChunkSink for DataPlane {
     async fn store_chunk(
         &self,
         header: &ChunkHeader,
+        is_from_writer: bool,
         blocks: impl Future<Output = Option<Vec<Bytes>>> + Send,
     ) -> Result<(), UploadFailure> {
         let chunks = Arc::<[_]>::from(header.list_chunks());
@@ -98,9 +99,13 @@ impl ChunkSink for DataPlane {
             None => (Vec::new(), Err(UploadFailure::Unreachable)),
         };
         // The writer's `ConfirmCopies` must find the chunk, so wait until the core has applied this.
-        let finish = move |core: &mut PeerCore| finish_uploads(core, &chunks, &stored_ids);
-        self.core.access_core(finish).await.ok_or(UploadFailure::Leaving)?;
-        result
+        let finish = move |core: &mut PeerCore| {
+            finish_uploads(core, &chunks, &stored_ids);
+            result?;
+            (stored_ids.into_iter().filter(|_| is_from_writer))
+                .try_for_each(|chunk_id| core.confirm_direct_upload(BootTime::now(), chunk_id))
+        };
+        self.core.access_core(finish).await.unwrap_or(Err(UploadFailure::Leaving))
     }
 
     async fn wait_for_bandwidth(&self, byte_count: usize) {

@@ -1,7 +1,8 @@
 //! The confirmation of local copies to a client.
 
 use heronfs_proto::control::{MAX_CONFIRMED_SEGMENTS, Response};
-use heronfs_proto::{BootTime, ChunkBitmap, SegmentDigest, SegmentId};
+use heronfs_proto::transfer::UploadFailure;
+use heronfs_proto::{BootTime, ChunkBitmap, ChunkId, SegmentDigest, SegmentId};
 use heronfs_replica::ReplicaInput;
 
 use super::{CheckedCopies, PeerCore, PeerOutput, RequestToken};
@@ -10,6 +11,24 @@ impl PeerCore {
     fn get_counted_chunks(&self, segment_id: SegmentId) -> ChunkBitmap {
         let is_counted = self.view().local().has_counted_copies();
         if is_counted { self.replica.get_held_chunks(segment_id) } else { 0 }
+    }
+
+    /// Follows the end of a stored upload that came from a client without a forwarder. The writer of a
+    /// packed chunk takes `Ok` as its confirmation, and sends no request for one.
+    pub fn confirm_direct_upload(
+        &mut self,
+        now: BootTime,
+        chunk_id: ChunkId,
+    ) -> Result<(), UploadFailure> {
+        let segment_id = chunk_id.segment_id();
+        if chunk_id.blob_id.is_packed() {
+            if self.get_counted_chunks(segment_id) & chunk_id.bit() == 0 {
+                return Err(self.get_upload_refusal().unwrap_or(UploadFailure::Busy));
+            }
+            self.notify_replica(now, ReplicaInput::ContentConfirmed(segment_id, chunk_id.bit()));
+            self.drain_components(now);
+        }
+        Ok(())
     }
 
     /// Has the driver compare the counted chunks of `segments` with the disk, because files can

@@ -159,19 +159,24 @@ impl PeerCore {
 
     /// Decides whether to store an upload. After `Ok`, [`PeerInput::UploadFinished`] must follow.
     pub fn begin_upload(&mut self, now: BootTime, chunk_id: ChunkId) -> Result<(), UploadFailure> {
-        if self.phase != Phase::Running || self.view().local().retiring {
-            return Err(UploadFailure::Leaving);
-        }
-        if self.view().local().disk_failed {
-            return Err(UploadFailure::Disk);
-        }
-        if self.view().local().unreachable {
-            return Err(UploadFailure::Unreachable);
-        }
-        if !accepts_uploads(self.host.used_bytes, self.host.capacity_bytes) {
-            return Err(UploadFailure::NoSpace);
+        if let Some(failure) = self.get_upload_refusal() {
+            return Err(failure);
         }
         if self.accept_chunk(now, chunk_id) { Ok(()) } else { Err(UploadFailure::Busy) }
+    }
+
+    fn get_upload_refusal(&self) -> Option<UploadFailure> {
+        let local = self.view().local();
+        if self.phase != Phase::Running || local.retiring {
+            Some(UploadFailure::Leaving)
+        } else if local.disk_failed {
+            Some(UploadFailure::Disk)
+        } else if local.unreachable {
+            Some(UploadFailure::Unreachable)
+        } else {
+            (!accepts_uploads(self.host.used_bytes, self.host.capacity_bytes))
+                .then_some(UploadFailure::NoSpace)
+        }
     }
 
     /// Decides whether a file that the store has found may count again. It may not until the

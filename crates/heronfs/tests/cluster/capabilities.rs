@@ -458,7 +458,7 @@ fn bundle_stores_no_chunk_outside_its_capability_and_replaces_none() {
                         OutgoingChunk { chunk_id, data: data.into(), block_hashes, capability };
                     bundler.upload_chunk(&chain, chunk)
                 });
-            futures::future::join_all(uploads).await.pop().unwrap().map(|holders| holders.len())
+            futures::future::join_all(uploads).await.pop().unwrap().map(|it| it.holders.len())
         };
         assert_eq!(upload_bundle([(1, b"1"), (2, b"2")]).await, Ok(3));
         assert_eq!(

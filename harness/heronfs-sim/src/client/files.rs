@@ -92,10 +92,7 @@ impl ClientIo {
             Some(mut splice) => {
                 // The new blob and a reused one can be in the same pack.
                 for (segment_id, reused) in std::mem::take(&mut splice.copies) {
-                    let segment = blob.copies.entry(segment_id).or_default();
-                    segment.chunks |= reused.chunks;
-                    segment.hashes.merge(&reused.hashes);
-                    segment.holders.extend(reused.holders);
+                    blob.copies.entry(segment_id).or_default().merge(&reused);
                 }
                 splice.build_commit(destination, content, attributes)
             }

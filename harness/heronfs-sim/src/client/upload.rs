@@ -1,7 +1,7 @@
 //! The upload of a blob, with the requests of the product's client.
 //!
 //! Allocation, placement, reservations and keep-alives are the product's state machines. The chain
-//! is a model: one call to each holder of a chunk.
+//! is a model: one call to each holder of a chunk. Three of four packed chunks have no forwarder.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,7 +14,7 @@ use heronfs_proto::index::{IndexRequest, StripePlanner, Striping, UploadRequest}
 use heronfs_proto::path::Name;
 use heronfs_proto::{BlobId, BootTime, ChunkId, Contact, MIN_COPIES};
 use heronfs_routing::{IndexCall, Procedure};
-use heronfs_transfer::{UPLOAD_WINDOW_BYTES, UploadError};
+use heronfs_transfer::{StoredCopies, UPLOAD_WINDOW_BYTES, UploadError};
 use rand::seq::IndexedRandom;
 
 use super::ClientIo;
@@ -29,6 +29,8 @@ const ABANDON_TIMEOUT: Duration = Duration::from_secs(1);
 /// The attempts at one chunk. Each has new candidates, and they end once 3 holders have it.
 struct ChunkUpload {
     transfer: ChunkTransfer,
+    /// The start, if the writer sends the chunk to each holder itself.
+    directly_sent_at: Option<BootTime>,
     tried_count: usize,
     holders: Vec<Contact>,
     /// The unanswered calls of the current attempt, by number.
@@ -38,8 +40,10 @@ struct ChunkUpload {
 
 impl ChunkUpload {
     fn new(now: BootTime, transfer: ChunkTransfer) -> Self {
+        let blob_id = transfer.chunk_id.blob_id;
         Self {
             transfer,
+            directly_sent_at: (blob_id.is_packed() && blob_id.sequence % 4 != 3).then_some(now),
             tried_count: 0,
             holders: Vec::new(),
             calls: BTreeMap::new(),
@@ -48,18 +52,22 @@ impl ChunkUpload {
     }
 
     /// Starts the next attempt if the current one has ended, or else returns the result.
-    fn advance_attempt(&mut self, io: &ClientIo) -> Option<Result<Vec<Contact>, UploadError>> {
+    fn advance_attempt(&mut self, io: &ClientIo) -> Option<Result<StoredCopies, UploadError>> {
         if !self.calls.is_empty() && io.now() < self.deadline {
             return None;
         }
         let (chunk_id, stored_count) = (self.transfer.chunk_id, self.holders.len());
         if stored_count >= MIN_COPIES.into() {
-            return Some(Ok(std::mem::take(&mut self.holders)));
+            let holders = std::mem::take(&mut self.holders);
+            return Some(Ok(StoredCopies { holders, directly_sent_at: self.directly_sent_at }));
         }
         let missing_count = usize::from(io.parameters.target_copies) - stored_count;
         let targets = self.transfer.candidates[self.tried_count..].iter().take(missing_count);
         let start_call = |&target: &Contact| {
-            let head_id = self.transfer.candidates[self.tried_count].peer_id;
+            let head_id = match self.directly_sent_at {
+                Some(_) => target.peer_id,
+                None => self.transfer.candidates[self.tried_count].peer_id,
+            };
             (io.start_transfer(target.into(), CallRequest::Store(chunk_id, head_id)), target)
         };
         (self.calls, self.deadline) =

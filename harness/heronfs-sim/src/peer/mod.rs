@@ -228,7 +228,7 @@ impl Simulation {
             LocalEvent::PollRetirement => self.poll_retirement(host_id),
             LocalEvent::ForgeMessages => self.send_forged_messages(),
             LocalEvent::ForgedUpload(chunk_id) => {
-                self.begin_upload(host_id, FORGED_UPLOAD_TOKEN, chunk_id)
+                self.begin_upload(host_id, FORGED_UPLOAD_TOKEN, chunk_id, false)
             }
             LocalEvent::Reply(..) => unreachable!("the event loop completes calls"),
         }

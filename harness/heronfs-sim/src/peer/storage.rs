@@ -38,7 +38,10 @@ pub(crate) enum WriteOrigin {
     Pull {
         is_foreign: bool,
     },
-    Upload(CallToken),
+    Upload {
+        token: CallToken,
+        is_from_writer: bool,
+    },
 }
 
 impl Simulation {
@@ -55,12 +58,19 @@ impl Simulation {
         }
     }
 
-    pub(crate) fn begin_upload(&mut self, host_id: HostId, token: CallToken, chunk_id: ChunkId) {
+    pub(crate) fn begin_upload(
+        &mut self,
+        host_id: HostId,
+        token: CallToken,
+        chunk_id: ChunkId,
+        is_from_writer: bool,
+    ) {
         let now = self.hosts[host_id.0].get_boot_time(self.now);
         match self.get_process(host_id).core.begin_upload(now, chunk_id) {
             Ok(()) => {
                 self.get_process(host_id).upload_count += 1;
-                let event = LocalEvent::Write(chunk_id, WriteOrigin::Upload(token));
+                let event =
+                    LocalEvent::Write(chunk_id, WriteOrigin::Upload { token, is_from_writer });
                 self.submit_chunk_job(host_id, DiskClass::Upload, event);
                 if self.hosts[host_id.0].retirement.is_some() {
                     self.retire_and_wipe(host_id, RetirementStart::Now);
@@ -87,7 +97,8 @@ impl Simulation {
         let state = self.measure_host(host_id);
         let is_foreign = matches!(
             origin,
-            WriteOrigin::Pull { is_foreign: true } | WriteOrigin::Upload(FORGED_UPLOAD_TOKEN)
+            WriteOrigin::Pull { is_foreign: true }
+                | WriteOrigin::Upload { token: FORGED_UPLOAD_TOKEN, .. }
         );
         let stored = self.hosts[host_id.0].disk.get_segment(chunk_id.segment_id());
         // The store refuses other content under the ID of a chunk that it has.
@@ -125,9 +136,16 @@ impl Simulation {
             WriteOrigin::Pull { .. } => {
                 self.handle_peer_input(host_id, PeerInput::PullFinished(chunk_id, length))
             }
-            WriteOrigin::Upload(token) => {
+            WriteOrigin::Upload { token, is_from_writer } => {
                 self.get_process(host_id).upload_count -= 1;
                 self.handle_peer_input(host_id, PeerInput::UploadFinished(chunk_id, length));
+                let mut is_stored = is_stored;
+                if is_stored && is_from_writer && self.get_core(host_id).is_some() {
+                    let now = self.hosts[host_id.0].get_boot_time(self.now);
+                    let core = &mut self.get_process(host_id).core;
+                    is_stored = core.confirm_direct_upload(now, chunk_id).is_ok();
+                    self.drain_peer_outputs(host_id);
+                }
                 self.send_reply(
                     host_id,
                     token,

@@ -161,3 +161,26 @@ fn write_succeeds_if_one_of_three_copies_has_other_content_before_the_commit() {
         assert_eq!(cluster.read("file").unwrap(), Some(file));
     }
 }
+
+#[test]
+fn packed_file_is_confirmed_by_its_direct_upload_unless_its_commit_is_delayed() {
+    let mut cluster = Cluster::start(3, 9);
+    for (delay, has_copies) in [(0, true), (3, true), (3, false)] {
+        let (client, path) = (cluster.client, build_path("file"));
+        let volume = path.volume.clone();
+        let blob = cluster.run_operation(client, async move |mut io| {
+            io.packs_files = true;
+            io.upload_blob(&volume, 1).await.unwrap()
+        });
+        let chunk_id = ChunkId { blob_id: blob.manifest.chunk_hashes.blob_id, index: 0 };
+        for &holder in cluster.list_holders(chunk_id).iter().filter(|_| !has_copies) {
+            cluster.remove_chunk_file(holder, chunk_id);
+        }
+        cluster.advance_time(delay * SECOND);
+        let earlier_count = cluster.counters().confirmation_count;
+        let result =
+            cluster.run_operation(client, async move |io| io.commit_blob(&path, blob, None).await);
+        assert_eq!(result.is_ok(), has_copies);
+        assert_eq!(cluster.counters().confirmation_count > earlier_count, delay > 0);
+    }
+}
