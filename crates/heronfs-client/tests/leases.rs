@@ -112,6 +112,7 @@ async fn measure_writer_beside_300_readers() {
             }
         });
     }
+    let mut file_counts = [0; 2];
     for round in 0..10 {
         is_reading.store(round % 2 == 1, Ordering::Relaxed);
         sleep(Duration::from_secs(4)).await;
@@ -123,11 +124,14 @@ async fn measure_writer_beside_300_readers() {
             durations.push(start.elapsed());
         }
         let (first, count) = (durations[0], durations.len());
+        file_counts[round % 2] += count;
         let median = *durations.select_nth_unstable(count / 2).1;
         println!(
             "{} readers: {count} files in 3 s, first {first:?}, median {median:?}",
             round % 2 * 300
         );
     }
+    let [alone_count, count] = file_counts.map(|count| count as f64);
+    println!("{:.1}% fewer files beside the readers", 100.0 * (1.0 - count / alone_count));
     readers.shutdown_background();
 }

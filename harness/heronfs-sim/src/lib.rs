@@ -36,7 +36,7 @@ pub use client::{CachedFile, ClientIo, FileVersion, OperationHandle, SharedLease
 pub use config::{NetworkConditions, PeerRole, PeerSettings, SimulationConfig};
 pub use disk::Backup;
 pub use host::HostId;
-pub use lease_run::run_lease_seed;
+pub use lease_run::{run_lease_seed, run_reservation_seed};
 pub use lost_log_run::run_lost_log_seed;
 pub use peer::RetirementStart;
 pub use random_run::{

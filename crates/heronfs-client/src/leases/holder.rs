@@ -400,6 +400,16 @@ impl LeaseHolder {
         Some(self.directories.find_directory(node_id)?.lease_number)
     }
 
+    /// Returns the number of the lease on the anchor of `path`, if `path` has no entry.
+    pub fn find_lease_of_absent_name(
+        &mut self,
+        now: BootTime,
+        path: &VolumePath,
+    ) -> Result<Option<u64>, Miss> {
+        let is_absent = self.find_child(now, path)?.is_none();
+        Ok(self.find_lease_number(path.anchor()).filter(|_| is_absent))
+    }
+
     fn find_directory_entry(&mut self, now: BootTime, node_id: NodeId) -> Result<Entry, Miss> {
         self.directories.mark_used(now, node_id);
         match self.directories.find_directory(node_id).and_then(|it| it.entry.clone()) {

@@ -93,12 +93,9 @@ impl Client {
         })?
     }
 
-    /// Returns the number of the lease on the anchor of `path`, if leases show that `path` has no entry.
+    /// See [`LeaseHolder::find_lease_of_absent_name`].
     pub(crate) fn find_lease_of_absent_name(&self, path: &RemotePath) -> Option<u64> {
-        self.peek_leases(&path.volume, |holder, now| {
-            let is_absent = holder.find_child(now, &path.path)?.is_none();
-            Ok(holder.find_lease_number(path.path.anchor()).filter(|_| is_absent))
-        })?
+        self.peek_leases(&path.volume, |it, now| it.find_lease_of_absent_name(now, &path.path))?
     }
 
     /// Returns the answer of `find` and its time. One query is faster than a lease for each of several

@@ -5,6 +5,7 @@
 //! 2. A [`BlobUpload`] places the segments, has each chunk transferred and keeps the blob alive.
 //! 3. A [`MutateCall`] confirms the copies again, commits, and aborts if the reply is lost.
 
+mod all_names;
 mod allocation;
 mod blob_upload;
 mod copy_check;
@@ -15,6 +16,8 @@ mod splice_plan;
 
 pub use heronfs_routing::{Router, select_part_holders};
 
+pub use all_names::AllNames;
+pub(crate) use all_names::{RENEWAL_INTERVAL, RUN_IDLE_TIMEOUT};
 pub use allocation::Allocation;
 pub use blob_upload::{BlobUpload, ChunkTransfer, StoredBlob};
 pub use copy_check::{Copies, CopyCheck, SegmentCopies, list_chunks_in_ranges};

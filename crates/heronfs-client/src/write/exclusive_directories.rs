@@ -1,33 +1,23 @@
 //! Reserves all names of a directory that this client has created, so that a run of exclusive
 //! creations there needs no commit for each name.
-//!
-//! The index holds back every other exclusive creation in that directory, and recalls this client's
-//! lease on it. The client then gives each pending name a reservation of its own, and releases the rest.
+//! [`AllNames`] has the rules.
 
-use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use heronfs_proto::BootTime;
-use heronfs_proto::index::{
-    Condition, MAX_BATCH_LENGTH, Mutation, NAME_RESERVATION_TIMEOUT, RemoveMode, ReservationId,
-};
+use heronfs_proto::index::{Mutation, NAME_RESERVATION_TIMEOUT, RemoveMode, ReservationId};
 use heronfs_proto::path::RemotePath;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
-use super::name_reservation::RENEWAL_INTERVAL;
+use crate::sequence::{AllNames, RUN_IDLE_TIMEOUT};
 use crate::{Client, ErrorKind, Group};
 
-/// A run of creations ends with a pause of this length.
-const IDLE_TIMEOUT: Duration = Duration::from_millis(250);
-/// Names are taken for this long, so each has its own reservation before its first renewal.
-const MAX_USE_DURATION: Duration = RENEWAL_INTERVAL.checked_div(2).unwrap();
 /// Only this many of the directories that were created last can be reserved.
 const MAX_CREATED_COUNT: usize = 4096;
-/// The pending names and the release fit in one batch.
-const MAX_PENDING_COUNT: usize = MAX_BATCH_LENGTH - 1;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -38,32 +28,22 @@ struct State {
     /// Those that no other client has been seen to use, oldest first.
     created: VecDeque<RemotePath>,
     last_creation: Option<BootTime>,
-    reservations: HashMap<RemotePath, Arc<AllNames>>,
+    reservations: HashMap<RemotePath, Arc<Reservation>>,
 }
 
 /// The reservation of all names of one directory.
-pub(super) struct AllNames {
+struct Reservation {
     id: ReservationId,
-    /// The number of the lease on the directory, whose recall ends this reservation.
     lease_number: u64,
-    requested_at: BootTime,
-    usage: Mutex<Usage>,
+    names: Mutex<AllNames>,
     release_requested: CancellationToken,
     /// The index has answered the release, or that has failed once.
     released: CancellationToken,
 }
 
-#[derive(Default)]
-struct Usage {
-    /// The index has granted the reservation, and its release has not begun.
-    is_held: bool,
-    used_at: BootTime,
-    pending_names: BTreeSet<String>,
-}
-
-/// A name that relies on [`AllNames`].
+/// A name that relies on a [`Reservation`].
 pub(super) struct PendingName {
-    reservation: Arc<AllNames>,
+    reservation: Arc<Reservation>,
     name: Mutex<Option<String>>,
 }
 
@@ -83,12 +63,12 @@ impl PendingName {
 
     /// Returns whether the reservation of all names is held.
     fn remove_name(&self) -> bool {
-        let usage = &mut *self.reservation.usage.lock();
+        let names = &mut *self.reservation.names.lock();
         // After the first call, another file can have taken the name.
         if let Some(name) = self.name.lock().take() {
-            usage.pending_names.remove(&name);
+            names.remove_name(&name);
         }
-        usage.is_held
+        names.is_held()
     }
 }
 
@@ -98,7 +78,7 @@ impl Drop for PendingName {
     }
 }
 
-impl AllNames {
+impl Reservation {
     async fn release(&self) {
         self.release_requested.cancel();
         self.released.cancelled().await;
@@ -129,16 +109,9 @@ impl Client {
     pub(super) fn take_reserved_name(&self, path: &RemotePath) -> Option<PendingName> {
         let (directory, name) = split_path(path)?;
         let reservation = self.lock_exclusive_directories().reservations.get(&directory)?.clone();
-        let usage = &mut *reservation.usage.lock();
-        // While the reservation is held, no exclusive creation can follow the lease's answer.
-        let lease_number = usage.is_held.then(|| self.find_lease_of_absent_name(path))??;
-        let now = BootTime::now();
-        let is_taken = lease_number == reservation.lease_number
-            && now - reservation.requested_at < MAX_USE_DURATION
-            && !reservation.release_requested.is_cancelled()
-            && usage.pending_names.len() < MAX_PENDING_COUNT
-            && usage.pending_names.insert(name.to_owned());
-        usage.used_at = now;
+        let is_taken = !reservation.release_requested.is_cancelled()
+            && (reservation.names.lock())
+                .take_name(BootTime::now(), name, || self.find_lease_of_absent_name(path));
         is_taken.then(|| PendingName {
             reservation: reservation.clone(),
             name: Some(name.to_owned()).into(),
@@ -152,7 +125,7 @@ impl Client {
         if let Some(name) = self.take_reserved_name(path) {
             return Some(name);
         }
-        last_creation.filter(|time| now - *time < IDLE_TIMEOUT)?;
+        last_creation.filter(|time| now - *time < RUN_IDLE_TIMEOUT)?;
         let ((directory, _), lease_number) =
             (split_path(path)?, self.find_lease_of_absent_name(path)?);
         let (sender, receiver) = oneshot::channel();
@@ -163,16 +136,23 @@ impl Client {
             {
                 return None;
             }
-            let reservation = Arc::new(AllNames {
-                id: ReservationId(rand::random()),
+            let id = ReservationId(rand::random());
+            let (names, mutation) =
+                AllNames::request_reservation(now, id, directory.path.clone(), lease_number);
+            let reservation = Arc::new(Reservation {
+                id,
                 lease_number,
-                requested_at: now,
-                usage: Mutex::default(),
+                names: names.into(),
                 release_requested: CancellationToken::new(),
                 released: CancellationToken::new(),
             });
             reservations.insert(directory.clone(), reservation.clone());
-            self.spawn_cleanup(self.clone().hold_all_names(directory, reservation, sender));
+            self.spawn_cleanup(self.clone().hold_all_names(
+                directory,
+                reservation,
+                mutation,
+                sender,
+            ));
         }
         // The ordinary reservation then has its own timeout, after the release of this one.
         receiver.await.ok()?;
@@ -199,22 +179,18 @@ impl Client {
         }
     }
 
-    /// Acquires `reservation`, tells `sender` if that succeeds within a second, and later releases it.
+    /// Acquires `reservation` with `mutation`, tells `sender` if that succeeds within a second, and later releases it.
     async fn hold_all_names(
         self,
         directory: RemotePath,
-        reservation: Arc<AllNames>,
+        reservation: Arc<Reservation>,
+        mutation: Mutation,
         sender: oneshot::Sender<()>,
     ) {
-        let mutation = Mutation::ReserveAllNames {
-            directory: directory.path.clone(),
-            reservation_id: reservation.id,
-        };
         let mut request = Box::pin(self.mutate(&directory.volume, mutation));
         let result = match tokio::time::timeout(RETRY_DELAY, &mut request).await {
             Ok(result) => result.inspect(|_| {
-                *reservation.usage.lock() =
-                    Usage { is_held: true, used_at: BootTime::now(), ..Usage::default() };
+                reservation.names.lock().record_grant(BootTime::now());
                 let _ = sender.send(());
             }),
             Err(_) => {
@@ -225,7 +201,7 @@ impl Client {
         let closing = &self.write_state().directory_reservations.closing;
         let wait_until_idle = async {
             loop {
-                let remainder = reservation.usage.lock().used_at + IDLE_TIMEOUT - BootTime::now();
+                let remainder = reservation.names.lock().get_idle_deadline() - BootTime::now();
                 if remainder.is_zero() {
                     return;
                 }
@@ -235,7 +211,6 @@ impl Client {
         closing
             .run_until_cancelled(reservation.release_requested.run_until_cancelled(wait_until_idle))
             .await;
-        reservation.usage.lock().is_held = false;
         if result.is_err() || self.find_lease_number(&directory) != Some(reservation.lease_number) {
             self.lock_exclusive_directories().created.retain(|created| *created != directory);
         }
@@ -254,33 +229,17 @@ impl Client {
     }
 
     /// Returns whether the index has answered.
-    async fn release_all_names(&self, directory: &RemotePath, reservation: &AllNames) -> bool {
-        let (names, reservation_id) =
-            (reservation.usage.lock().pending_names.clone(), reservation.id);
-        let build_path = |name: &String| directory.path.join(name).expect("it is from a path");
-        let reservations = names.iter().map(|name| Mutation::ReserveName {
-            path: build_path(name),
-            condition: Condition::Reserved(reservation_id),
-            reservation_id,
-        });
-        let release =
-            Mutation::ReleaseAllNames { directory: directory.path.clone(), reservation_id };
-        let mutations = reservations.chain([release]).collect();
-        let results = match self.mutate_batch(&directory.volume, mutations).await {
+    async fn release_all_names(&self, directory: &RemotePath, reservation: &Reservation) -> bool {
+        let mutations = reservation.names.lock().begin_release();
+        let results = match self.mutate_batch(&directory.volume, mutations.clone()).await {
             Err(error) => {
                 return !matches!(error.kind(), ErrorKind::Unavailable | ErrorKind::OutcomeUnknown);
             }
             Ok(results) => results,
         };
-        // Such a name can have been committed and removed before the batch, which has reserved it again.
-        let pending_names = reservation.usage.lock().pending_names.clone();
-        let ended = names
-            .iter()
-            .zip(results)
-            .filter(|(name, it)| it.is_ok() && !pending_names.contains(*name));
-        let releases = Vec::from_iter(
-            ended.map(|(name, _)| Mutation::ReleaseName { path: build_path(name), reservation_id }),
-        );
+        let applied =
+            mutations.into_iter().zip(results).filter_map(|(it, result)| result.and(Ok(it)).ok());
+        let releases = reservation.names.lock().finish_release(applied);
         if !releases.is_empty() {
             let _ = self.mutate_batch(&directory.volume, releases).await;
         }

@@ -3,22 +3,22 @@
 use std::time::Duration;
 
 use futures::FutureExt;
-use heronfs_proto::index::{Condition, Mutation, NAME_RESERVATION_TIMEOUT, ReservationId};
+use heronfs_proto::index::{Condition, Mutation, ReservationId};
 use heronfs_proto::path::RemotePath;
 use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::exclusive_directories::PendingName;
+use crate::sequence::RENEWAL_INTERVAL;
 use crate::{Client, Error, Result};
 
-pub(super) const RENEWAL_INTERVAL: Duration = NAME_RESERVATION_TIMEOUT.checked_div(6).unwrap();
 /// A release continues in the background after this long.
 const RELEASE_WAIT: Duration = Duration::from_secs(1);
 
 /// A name at which other writes with [`Condition::Absent`] fail, although no entry is visible.
 ///
 /// It ends with a commit under [`Self::condition`], with [`Self::release`], or
-/// [`NAME_RESERVATION_TIMEOUT`] after it is dropped.
+/// [`NAME_RESERVATION_TIMEOUT`](heronfs_proto::index::NAME_RESERVATION_TIMEOUT) after it is dropped.
 pub struct NameReservation {
     client: Client,
     path: RemotePath,

@@ -15,7 +15,7 @@ use crate::{Capability, ChunkSize};
 pub const LEASE_SESSION_DURATION: Duration = Duration::from_millis(900);
 /// The leader honors them for this long after that request arrived. 5% is for the rates of the clocks.
 pub const LEASE_SESSION_TIMEOUT: Duration = Duration::from_millis(945);
-/// The leader answers a [`LeaseAction::Wait`] without a recall after this long.
+/// The leader answers a [`LeaseAction::Wait`] without a recall after this long on average.
 pub const LEASE_WAIT_DURATION: Duration = Duration::from_millis(250);
 
 /// Identifies a holder among the clients of one key. It is a random number.
@@ -63,7 +63,7 @@ pub struct LeaseRequest {
 pub enum LeaseAction {
     /// Nothing else.
     Renew,
-    /// Delays the reply until there is a recall, by at most [`LEASE_WAIT_DURATION`].
+    /// Delays the reply until there is a recall, by about [`LEASE_WAIT_DURATION`].
     Wait,
     /// Leases a directory and reads it. It starts a session if there is none.
     Read(DirectoryRead),

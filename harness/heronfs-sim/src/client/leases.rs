@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use heronfs_client::Result;
-use heronfs_client::sequence::{Copies, LeaseHolder, Miss, MutateCall};
+use heronfs_client::sequence::{Copies, LeaseHolder, Miss, MutateCall, MutationResults};
 use heronfs_proto::BootTime;
 use heronfs_proto::control::{Request, Response};
 use heronfs_proto::index::{
@@ -60,9 +60,31 @@ impl SharedLeases {
         None
     }
 
+    /// Returns the answer of `find` if it needs no request.
+    pub fn peek_leases<T>(
+        &self,
+        io: &ClientIo,
+        find: impl FnOnce(&mut LeaseHolder, BootTime) -> Result<T, Miss>,
+    ) -> Option<T> {
+        find(&mut self.holder.borrow_mut(), io.now()).ok()
+    }
+
     /// Applies `mutation` as a write of the holder. The history does not record it.
     pub async fn apply_mutation(&self, io: &ClientIo, mutation: Mutation) -> Result<Outcome> {
-        let (mutations, mut random) = (vec![mutation], io.create_random());
+        Ok(self
+            .apply_batch(io, vec![mutation])
+            .await?
+            .pop()
+            .expect("each mutation has a result")?)
+    }
+
+    /// Like [`Self::apply_mutation`], for several in one request.
+    pub async fn apply_batch(
+        &self,
+        io: &ClientIo,
+        mutations: Vec<Mutation>,
+    ) -> Result<MutationResults> {
+        let mut random = io.create_random();
         let write = self.holder.borrow_mut().start_write(&mutations);
         let nonce = write.as_ref().map_or_else(|| random.random(), |write| write.nonce);
         let (group, copies) = (Group::from(&self.volume), Copies::new());
@@ -74,7 +96,7 @@ impl SharedLeases {
             (Some(write), Err(_)) => holder.abandon_write(write, LeaseHolderId(random.random())),
             (None, _) => {}
         }
-        Ok(result?.pop().expect("each mutation has a result")?)
+        result
     }
 
     /// Receives recalls and renews the session, until `is_stopped`.

@@ -2,6 +2,7 @@
 //! leaders, are paused, suspended and cut off.
 
 mod oracle;
+mod reservations;
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -18,9 +19,11 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
 use self::oracle::{Answer, Oracle, Tree};
+pub use self::reservations::run_reservation_seed;
 use crate::random_faults::FaultInjector;
 use crate::{
-    ClientIo, HostId, NetworkConditions, RunReport, SharedLeases, Simulation, SimulationConfig,
+    ClientIo, HostId, NetworkConditions, OperationHandle, RunReport, SharedLeases, Simulation,
+    SimulationConfig,
 };
 
 const HOLDER_COUNT: usize = 3;
@@ -47,6 +50,11 @@ struct Run {
 }
 
 impl Run {
+    fn create_leases(&self, simulation: &mut Simulation) -> SharedLeases {
+        let chunk_size = simulation.config.parameters.chunk_size;
+        SharedLeases::new(self.root.volume.clone(), simulation.random.random(), chunk_size)
+    }
+
     /// Returns a node that exists or has just been removed, or one of the directories.
     fn draw_node(&self, random: &mut ChaCha8Rng, is_directory: bool) -> NodeId {
         let trees = &self.oracle.borrow().trees;
@@ -205,11 +213,8 @@ impl Run {
     }
 }
 
-/// Runs the holders, the writes and the faults that `seed` selects.
-///
-/// # Panics
-/// If a lease gives another answer than a linearizable read would.
-pub fn run_lease_seed(seed: u64) -> RunReport {
+/// Starts the peers of a run, and creates its volume.
+fn start_run(seed: u64) -> (Simulation, Rc<Run>) {
     let mut config = SimulationConfig::new(seed);
     config.latency.end *= [1, 1, 5][seed as usize % 3];
     config.disk_latency.end *= [1, 1, 4, 10, 1][seed as usize % 5];
@@ -227,12 +232,25 @@ pub fn run_lease_seed(seed: u64) -> RunReport {
         oracle: RefCell::default(),
         is_stopped: Cell::new(false),
     });
+    let (administrator, volume) = (simulation.add_client(), run.root.volume.clone());
+    simulation.run_operation(administrator, async move |mut io| {
+        io.timeout = Duration::from_secs(30);
+        io.bootstrap().await;
+        io.create_volume(&volume, Duration::from_secs(3600)).await;
+    });
+    (simulation, run)
+}
+
+/// Runs the holders, the writes and the faults that `seed` selects.
+///
+/// # Panics
+/// If a lease gives another answer than a linearizable read would.
+pub fn run_lease_seed(seed: u64) -> RunReport {
+    let (mut simulation, run) = start_run(seed);
     let (observer, writer) = (simulation.add_client(), simulation.add_client());
     let root = run.root.clone();
     simulation.run_operation(observer, async move |mut io| {
         io.timeout = Duration::from_secs(30);
-        io.bootstrap().await;
-        io.create_volume(&root.volume, Duration::from_secs(3600)).await;
         let names = (0..LARGE_DIRECTORY_LENGTH).map(|index| format!("{LARGE_DIRECTORY}/a.{index}"));
         for name in names.chain(["a/a/a", "a/b/b", "b/a/b", "checked/other"].map(String::from)) {
             let destination = root.join(&name).expect("the path is valid").path.into();
@@ -248,9 +266,7 @@ pub fn run_lease_seed(seed: u64) -> RunReport {
     ];
     let holders = Vec::from_iter((0..HOLDER_COUNT).map(|_| simulation.add_client()));
     for &host_id in &holders {
-        let (holder_id, chunk_size) =
-            (simulation.random.random(), simulation.config.parameters.chunk_size);
-        let leases = SharedLeases::new(run.root.volume.clone(), holder_id, chunk_size);
+        let leases = run.create_leases(&mut simulation);
         for task_index in 0..5 {
             let (run, leases) = (run.clone(), leases.clone());
             operations.push(simulation.start_operation(
@@ -263,13 +279,25 @@ pub fn run_lease_seed(seed: u64) -> RunReport {
             ));
         }
     }
+    let report = finish_run(seed, simulation, &run, holders, operations);
+    RunReport { answered_operation_count: run.oracle.borrow().check_answers(), ..report }
+}
+
+/// Injects the faults, and then stops `operations`.
+fn finish_run(
+    seed: u64,
+    mut simulation: Simulation,
+    run: &Run,
+    holders: Vec<HostId>,
+    operations: Vec<OperationHandle<()>>,
+) -> RunReport {
     let fault_count = if seed.is_multiple_of(GENERAL_FAULT_SEED_PERIOD) {
         let mut injector =
             FaultInjector::new(&mut simulation, holders, vec![run.root.group_key()], false);
         injector.inject_faults(&mut simulation, RUN_DURATION);
         injector.fault_count
     } else {
-        inject_lease_faults(&mut simulation, &run, &holders)
+        inject_lease_faults(&mut simulation, run, &holders)
     };
     run.is_stopped.set(true);
     operations.into_iter().for_each(|operation| simulation.wait_for_operation(operation));
@@ -278,7 +306,7 @@ pub fn run_lease_seed(seed: u64) -> RunReport {
         trace_hash: simulation.get_trace_hash(),
         duration: simulation.now(),
         fault_count,
-        answered_operation_count: run.oracle.borrow().check_answers(),
+        answered_operation_count: 0,
         failed_operation_count: 0,
         index_recovery_time: Duration::ZERO,
         repair_time: Duration::ZERO,

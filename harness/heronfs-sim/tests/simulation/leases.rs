@@ -13,7 +13,7 @@ use heronfs_proto::index::{
     NodeId, Outcome, Query, Reply,
 };
 use heronfs_proto::path::VolumePath;
-use heronfs_sim::{HostId, SharedLeases, Simulation, run_lease_seed};
+use heronfs_sim::{HostId, SharedLeases, Simulation, run_lease_seed, run_reservation_seed};
 
 use crate::fixture::{Cluster, SECOND, build_path, get_group};
 
@@ -88,6 +88,13 @@ fn answers_from_leases_are_linearizable_in_random_runs() {
 }
 
 #[test]
+fn exclusive_creations_have_one_winner_in_random_runs() {
+    let reports = (0..4).map(run_reservation_seed);
+    let local_open_count: usize = reports.map(|report| report.answered_operation_count).sum();
+    assert!(local_open_count > 40, "{local_open_count} opens have needed no request");
+}
+
+#[test]
 fn dead_holders_delay_one_write_of_their_directory_by_under_a_second() {
     let faults = [Simulation::pause_host, Simulation::suspend_host];
     for (seed, fault) in (1..).zip(faults) {
@@ -138,6 +145,16 @@ fn many_readers_of_a_directory_cost_its_writer_one_recall() {
     assert!(duration < idle_duration.mul_f64(1.1), "{duration:?}, and {idle_duration:?} alone");
     assert!(readers.iter().all(|reader| !reader.has_lease.get()));
     cluster.wait_until(4 * SECOND, |_| readers.iter().all(|reader| reader.has_lease.get()));
+}
+
+#[test]
+fn holders_of_a_recalled_directory_do_not_renew_in_bursts() {
+    let (mut cluster, _readers) = start_cluster(5, 300);
+    let names = (0..500).map(|index| format!("directory/{index}"));
+    let mut durations = Vec::from_iter(names.map(|name| measure_write(&mut cluster, &name)));
+    // A burst of 300 replies takes the simulated leader about 40 ms, four times a second.
+    let percentile_99 = *durations.select_nth_unstable(495).1;
+    assert!(percentile_99 < Duration::from_millis(30), "{percentile_99:?}");
 }
 
 /// A holder leases only `leased`, sends `build_rename`, and is suspended. Another client's write of

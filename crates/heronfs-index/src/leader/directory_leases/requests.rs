@@ -1,6 +1,6 @@
 //! The requests of holders, from their arrival at the leader to their replies.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use heronfs_proto::index::{
@@ -19,6 +19,9 @@ use crate::store::PendingRead;
 
 /// A renewal is of no use to its holder after this long.
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(750);
+/// A wait differs from [`LEASE_WAIT_DURATION`] by up to this much. Otherwise the holders of a recalled
+/// directory would renew in bursts from then on, each of which delays a write.
+const MAX_WAIT_JITTER: Duration = Duration::from_millis(100);
 /// A request beyond this many in its queue renews nothing.
 const MAX_QUEUE_LENGTH: usize = 16_384;
 /// A read beyond this many gets no lease, so its holder asks a follower. That bounds the leader's load.
@@ -50,8 +53,9 @@ struct PendingRenewal {
 
 #[derive(Debug, Default)]
 pub(super) struct LeaseRequests {
-    /// Those that wait for a recall, oldest first. They share the rounds of other requests.
-    waiting: VecDeque<PendingRenewal>,
+    /// Those that wait for a recall, by their deadlines and a counter. They share the rounds of other requests.
+    waiting: BTreeMap<(BootTime, u64), PendingRenewal>,
+    wait_count: u64,
     /// Those that are answered as soon as possible.
     due: Vec<PendingRenewal>,
 }
@@ -71,7 +75,7 @@ impl DirectoryLeases {
         request: LeaseRequest,
     ) {
         let (now, holder) = (context.now, HolderKey(identity.key_id, request.holder_id));
-        let LeaseRequests { waiting, due } = &mut self.requests;
+        let LeaseRequests { waiting, wait_count, due } = &mut self.requests;
         // A leader of an earlier release would not wait for the leases of this one.
         if matches!(request.action, LeaseAction::Read(_))
             && context.host.feature_level >= FeatureLevel::LEVEL_3
@@ -97,7 +101,14 @@ impl DirectoryLeases {
             LeaseAction::Wait if self.holders.has_recalls(holder) => {
                 return send_reply(context, origin, 0, self.holders.build_reply(holder, None));
             }
-            LeaseAction::Wait => return waiting.push_back(renewal),
+            LeaseAction::Wait => {
+                let range =
+                    LEASE_WAIT_DURATION - MAX_WAIT_JITTER..LEASE_WAIT_DURATION + MAX_WAIT_JITTER;
+                *wait_count += 1;
+                waiting
+                    .insert((now + context.host.random.random_range(range), *wait_count), renewal);
+                return;
+            }
             LeaseAction::Read(read)
                 if due.iter().filter(|it| it.page.is_some()).count() < MAX_READ_COUNT =>
             {
@@ -120,9 +131,9 @@ impl DirectoryLeases {
     ) {
         self.holders.prune_records(context.now);
         let recalled_holders = self.holders.take_recalled_holders();
-        let LeaseRequests { waiting, due } = &mut self.requests;
+        let LeaseRequests { waiting, due, .. } = &mut self.requests;
         if !recalled_holders.is_empty() {
-            waiting.retain(|&PendingRenewal { origin, holder, .. }| {
+            waiting.retain(|_, &mut PendingRenewal { origin, holder, .. }| {
                 let is_recalled = recalled_holders.contains(&holder);
                 if is_recalled {
                     send_reply(context, origin, 0, self.holders.build_reply(holder, None));
@@ -130,10 +141,8 @@ impl DirectoryLeases {
                 !is_recalled
             });
         }
-        while let Some(renewal) =
-            waiting.pop_front_if(|it| context.is_due(it.arrived_at + LEASE_WAIT_DURATION))
-        {
-            due.push(renewal);
+        while let Some(entry) = waiting.first_entry().filter(|it| context.is_due(it.key().0)) {
+            due.push(entry.remove());
         }
         for mut renewal in std::mem::take(due) {
             if !self.answer_renewal(context, node, followers, &mut renewal) {
@@ -198,7 +207,7 @@ impl DirectoryLeases {
 
     /// Tells the origins of the pending requests to try the next leader.
     pub(in crate::leader) fn return_requests(self, context: &mut Context) {
-        for renewal in self.requests.waiting.into_iter().chain(self.requests.due) {
+        for renewal in self.requests.waiting.into_values().chain(self.requests.due) {
             renewal.origin.reply(context, IndexError::NotVoter.into());
         }
     }
