@@ -1,5 +1,7 @@
 //! The holder of directory leases against replies in orders that random runs rarely reach.
 
+use std::time::Duration;
+
 use heronfs_client::sequence::{LeaseHolder, Miss, OwnWrite, SentRequest};
 use heronfs_proto::index::*;
 use heronfs_proto::path::VolumePath;
@@ -105,4 +107,79 @@ fn delayed_page_of_an_ended_session_does_not_undo_an_acknowledged_recall() {
     holder.handle_reply(NOW, &renewal, LeaseReply::default());
     holder.handle_reply(NOW, &delayed, build_reply(Vec::new(), Some(outdated_page)));
     assert!(matches!(find_version(holder), Err(Miss::Request(LeaseAction::Read(_)))));
+}
+
+/// Answers the read `action` with a page of `children`.
+fn answer_read(
+    holder: &mut LeaseHolder,
+    action: LeaseAction,
+    children: Vec<(String, LeasedChild)>,
+) {
+    let LeaseAction::Read(read) = &action else { panic!("{action:?} is no read") };
+    let directory = Entry::new(VersionId(read.directory.0), EntryKind::Directory, UnixTime(0));
+    let page =
+        LeasedPage { directory, link: None, children, next: None, capability: Default::default() };
+    // A write that ends at the time of a request counts as overlapping it.
+    let now = NOW + Duration::from_nanos(1);
+    let sent = holder.start_request(now, action);
+    holder.handle_reply(now, &sent, build_reply(Vec::new(), Some(page)));
+}
+
+fn find_request(holder: &mut LeaseHolder, path: &str) -> Option<LeaseAction> {
+    match holder.find_child(NOW, &path.parse().unwrap()) {
+        Err(Miss::Request(action)) => Some(action),
+        _ => None,
+    }
+}
+
+/// Returns a holder whose root directory has entries of `kind` with the names and nodes 10 to 39.
+fn create_holder_with_children(kind: &EntryKind) -> (LeaseHolder, Vec<(String, LeasedChild)>) {
+    let mut holder = LeaseHolder::new(LeaseHolderId(1), ClusterParameters::default().chunk_size);
+    let build_child = |id| LeasedChild::Entry(Entry::new(VersionId(id), kind.clone(), UnixTime(0)));
+    let children = Vec::from_iter((10..40).map(|id| (id.to_string(), build_child(id))));
+    let action = find_request(&mut holder, "10").unwrap();
+    answer_read(&mut holder, action, children.clone());
+    (holder, children)
+}
+
+#[test]
+fn subdirectories_are_prefetched_only_in_a_walk_without_gaps_and_pauses() {
+    // Returns the number of requests that the walk waits for, and that of the others.
+    let count_requests = |names: Vec<u64>, pause_ms| {
+        let (mut holder, mut counts) =
+            (create_holder_with_children(&EntryKind::Directory).0, (0, 0));
+        for name in names {
+            let Some(action) = find_request(&mut holder, &format!("{name}/file")) else { continue };
+            let prefetches = holder.list_prefetches(NOW + Duration::from_millis(pause_ms), &action);
+            counts = (counts.0 + 1, counts.1 + prefetches.len());
+            for action in [action].into_iter().chain(prefetches) {
+                answer_read(&mut holder, action, Vec::new());
+            }
+        }
+        counts
+    };
+    assert_eq!(count_requests((10..40).collect(), 0), (5, 25));
+    assert_eq!(count_requests((10..40).collect(), 101), (30, 0));
+    assert_eq!(count_requests((10..40).step_by(2).collect(), 0), (15, 0));
+}
+
+#[test]
+fn one_read_restores_the_names_that_overlapping_writes_have_left_unknown() {
+    let (mut holder, children) = create_holder_with_children(&EntryKind::File);
+    let start_write = |id| {
+        let (path, condition) = (VolumePath::from_node(NodeId(id)), Condition::Always);
+        let mutation = Mutation::SetAttributes { path, condition, attributes: Default::default() };
+        (id, holder.start_write(&[mutation]).unwrap())
+    };
+    for (id, write) in Vec::from_iter((20..30).map(start_write)) {
+        finish_commit(&mut holder, write, id);
+    }
+    let action = find_request(&mut holder, "20").unwrap();
+    let LeaseAction::Read(read) = &action else { panic!("{action:?} is no read") };
+    let page = children.into_iter().filter(|(name, _)| *name > read.start_after);
+    let page = page.take(read.limit as usize).collect();
+    answer_read(&mut holder, action, page);
+    for name in (10..40).map(|id| id.to_string()) {
+        assert!(matches!(holder.find_child(NOW, &name.parse().unwrap()), Ok(Some(_))), "{name}");
+    }
 }

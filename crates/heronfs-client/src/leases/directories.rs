@@ -11,6 +11,8 @@ use heronfs_proto::{BootTime, Capability};
 const FIRST_PAGE_LENGTH: u32 = 64;
 /// One capability names the blobs of a page, and accompanies each read of one.
 const PAGE_LENGTH: u32 = 256;
+/// With this many unknown names in a directory, the read of one also asks for those after it.
+const MIN_REFRESHED_NAME_COUNT: usize = 4;
 /// The entries of one volume, which take about 600 bytes each.
 const MAX_ENTRY_COUNT: usize = 100_000;
 /// A directory with this many entries in the cache gets no further pages.
@@ -84,7 +86,7 @@ impl Directory {
             .map(|(key, child)| (key.as_str(), child))
     }
 
-    /// Returns the read of `name` and of the files after it, which replaces their capability.
+    /// Returns the read of `name` and of the entries after it, which replaces their capability.
     pub fn build_refresh(&self, directory: NodeId, name: &str) -> DirectoryRead {
         let mut earlier = self.children.range::<str, _>((Bound::Unbounded, Bound::Excluded(name)));
         let start_after = earlier.next_back().map(|(key, _)| key.clone()).unwrap_or_default();
@@ -121,11 +123,35 @@ impl Directories {
         self.locations.get(&node_id).map(|(directory, name)| (*directory, name.as_str()))
     }
 
+    /// Returns the subdirectory before the cached child `node_id` in its parent, and those after it. It
+    /// searches one page in each direction.
+    pub fn find_adjacent_directories(
+        &self,
+        node_id: NodeId,
+    ) -> Option<(NodeId, impl Iterator<Item = NodeId>)> {
+        let (parent, name) = self.find_location(node_id)?;
+        let (children, key) = (&self.find_directory(parent)?.children, [name, "/"].concat());
+        let select_directory = |(_, child): (_, &Arc<Child>)| {
+            Some(child.content.entry()).filter(|it| it.is_directory()).map(Entry::node_id)
+        };
+        let earlier = children.range(..key.clone()).rev().take(PAGE_LENGTH as usize);
+        let later = children.range(key..).skip(1).take(PAGE_LENGTH as usize);
+        Some((earlier.filter_map(select_directory).next()?, later.filter_map(select_directory)))
+    }
+
     /// Returns the read of `name` and of the next page of `directory`, unless that has too many entries.
     pub fn build_read(&self, directory: NodeId, name: Option<&str>) -> Option<DirectoryRead> {
         let (start_after, limit) = match self.directories.get(&directory) {
             None => (String::new(), FIRST_PAGE_LENGTH),
             Some(cached) if cached.count_entries() >= MAX_DIRECTORY_ENTRY_COUNT => return None,
+            // Overlapping writes of the holder leave many names unknown.
+            Some(cached @ Directory { cursor: None, .. })
+                if let Some(name) = name
+                    && cached.unknown_names.len() >= MIN_REFRESHED_NAME_COUNT =>
+            {
+                let read = cached.build_refresh(directory, name);
+                (read.start_after, FIRST_PAGE_LENGTH)
+            }
             Some(Directory { cursor: None, .. }) => (String::new(), 0),
             Some(Directory { cursor: Some(cursor), .. }) => (cursor.clone(), PAGE_LENGTH),
         };

@@ -23,6 +23,10 @@ const REFUSAL_DURATION: Duration = Duration::from_secs(1);
 const MAX_CAPABILITY_AGE: Duration = Duration::from_secs(60);
 /// A listing continues without leases after this many entries, because other pages are longer.
 const MAX_LISTED_ENTRY_COUNT: usize = 1024;
+/// A walk of a tree enters the next subdirectory within this time after it has left one.
+const MAX_WALK_PAUSE: Duration = Duration::from_millis(100);
+/// It then requests the leases of up to this many further ones.
+const PREFETCHED_DIRECTORY_COUNT: usize = 8;
 
 /// Why a holder has no answer.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -382,6 +386,23 @@ impl LeaseHolder {
             Vec::from_iter(children.map(|(key, it)| (key.to_owned(), it.content.entry().clone())));
         let last_key = items.get(MAX_PAGE_LENGTH - 1).map(|(key, _)| key.as_str());
         Ok(Page { next: last_key.or(cursor).map(str::to_owned), items })
+    }
+
+    /// Returns the requests to send beside `action`, if that continues a walk through the subdirectories
+    /// of one parent. Each would otherwise wait for two round trips in turn.
+    pub fn list_prefetches(&self, now: BootTime, action: &LeaseAction) -> Vec<LeaseAction> {
+        let LeaseAction::Read(read) = action else { return Vec::new() };
+        let find_leased = |id| self.directories.find_directory(id).filter(|it| it.entry.is_some());
+        let is_in_use = |id| find_leased(id).is_some_and(|it| now - it.used_at < MAX_WALK_PAUSE);
+        let adjacent = self.directories.find_adjacent_directories(read.directory);
+        let following = adjacent.filter(|(previous, _)| is_in_use(*previous)).map(|it| it.1);
+        let missing = (following.into_iter().flatten().take(PREFETCHED_DIRECTORY_COUNT))
+            .filter(|&node_id| find_leased(node_id).is_none());
+        let requests = missing.filter_map(|node_id| match self.request_page(now, node_id, None) {
+            Miss::Request(action) => Some(action),
+            Miss::Unleased => None,
+        });
+        requests.collect()
     }
 
     /// Returns the directory of the cached file `node_id`, and up to `count` children that follow it.

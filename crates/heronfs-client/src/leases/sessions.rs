@@ -23,7 +23,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_LOOKUP_DELAY: Duration = Duration::from_millis(50);
 /// A lookup needs at most a renewal, its directory, a subdirectory, and a concurrent lookup's page.
 const MAX_REQUESTS_PER_LOOKUP: usize = 4;
-const MAX_RUNNING_REQUEST_COUNT: usize = 16;
+const MAX_RUNNING_REQUEST_COUNT: usize = 24;
 /// After a request without a reply, lookups send none for this long.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The interval between requests for recalls that renew nothing.
@@ -148,7 +148,15 @@ impl Client {
                 session.used_at = now;
                 find(&mut session.holder, now).map_err(|miss| match miss {
                     Miss::Request(action) if request_count < MAX_REQUESTS_PER_LOOKUP => {
-                        self.start_request(now, volume, session, action)
+                        let prefetches = session.holder.list_prefetches(now, &action);
+                        let request = self.start_request(now, volume, session, action);
+                        // The other half is for lookups.
+                        let free_count =
+                            (MAX_RUNNING_REQUEST_COUNT / 2).saturating_sub(session.requests.len());
+                        for action in prefetches.into_iter().take(free_count) {
+                            self.start_request(now, volume, session, action);
+                        }
+                        request
                     }
                     _ => None,
                 })

@@ -46,18 +46,24 @@ impl SharedLeases {
         for _ in 0..MAX_REQUESTS_PER_LOOKUP {
             let result = find(&mut self.holder.borrow_mut(), io.now());
             let Err(Miss::Request(action)) = result else { return result.ok() };
-            let sent = self.holder.borrow_mut().start_request(io.now(), action);
-            let (group, request) = (
-                Group::from(&self.volume),
-                IndexRequest::from_query(Query::Lease(sent.request.clone())),
-            );
-            let call = IndexCall::new(io.now(), &io.router, group, request, LEASE_SESSION_DURATION);
-            let Ok(Reply::Lease(reply)) = io.run_procedure(call).await.ok()?.result else {
-                return None;
-            };
-            self.holder.borrow_mut().handle_reply(io.now(), &sent, reply);
+            let prefetches = self.holder.borrow().list_prefetches(io.now(), &action);
+            for action in [action].into_iter().chain(prefetches) {
+                self.send_request(io, action).await?;
+            }
         }
         None
+    }
+
+    async fn send_request(&self, io: &ClientIo, action: LeaseAction) -> Option<()> {
+        let sent = self.holder.borrow_mut().start_request(io.now(), action);
+        let request = IndexRequest::from_query(Query::Lease(sent.request.clone()));
+        let group = Group::from(&self.volume);
+        let call = IndexCall::new(io.now(), &io.router, group, request, LEASE_SESSION_DURATION);
+        let Ok(Reply::Lease(reply)) = io.run_procedure(call).await.ok()?.result else {
+            return None;
+        };
+        self.holder.borrow_mut().handle_reply(io.now(), &sent, reply);
+        Some(())
     }
 
     /// Returns the answer of `find` if it needs no request.
