@@ -16,7 +16,7 @@ use heronfs_proto::{BootTime, Contact};
 use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
 use tokio::sync::{Notify, mpsc, oneshot};
-use tokio::time::{Instant, MissedTickBehavior};
+use tokio::time::Instant;
 
 use crate::chain::MAX_REPLACEMENTS;
 use crate::stall_timeout::{STALL_TIMEOUT, StallTimeout};
@@ -48,6 +48,7 @@ pub(crate) struct HopPool {
 
 struct Hop {
     has_frames: Notify,
+    has_new_stream: Notify,
     is_evicted: Notify,
     state: Mutex<HopState>,
 }
@@ -121,6 +122,7 @@ impl HopPool {
         state.streams.insert(stream_id, sender);
         state.control_frames.push(UploadFrame::Begin(stream_id, header));
         hop.has_frames.notify_one();
+        hop.has_new_stream.notify_one();
         let stream = HopStream { hop: hop.clone(), stream_id, is_ended: false };
         Ok((stream, HopEvents(receiver)))
     }
@@ -169,7 +171,8 @@ impl HopPool {
             handshake_duration: Duration::ZERO,
             is_stalled: false,
         });
-        let hop = Arc::new(Hop { has_frames: Notify::new(), is_evicted: Notify::new(), state });
+        let (has_frames, has_new_stream, is_evicted) = Default::default();
+        let hop = Arc::new(Hop { has_frames, has_new_stream, is_evicted, state });
         tokio::spawn(self.clone().run_hop(holder, hop.clone()));
         hop
     }
@@ -205,10 +208,12 @@ impl HopPool {
 
     /// Fails the streams of a stalled hop. Returns after it removes a dead or idle hop.
     async fn monitor_hop(&self, holder: Contact, hop: &Hop) {
-        let mut interval = tokio::time::interval(HEARTBEAT_INTERVAL);
-        interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
-            interval.tick().await;
+            let idle_deadline = hop.state.lock().get_idle_deadline();
+            if let Some(deadline) = idle_deadline {
+                let _ = tokio::time::timeout_at(deadline, hop.has_new_stream.notified()).await;
+            }
+            tokio::time::sleep(HEARTBEAT_INTERVAL).await;
             let mut hops = self.hops.lock();
             let mut state = hop.state.lock();
             let silence = state.last_activity.elapsed();
@@ -231,6 +236,11 @@ impl HopState {
     /// A stalled hop is kept, because it makes further uploads bypass its holder at once.
     fn is_unused(&self) -> bool {
         self.streams.is_empty() && !self.is_stalled
+    }
+
+    /// Returns the time at which the hop is closed unless it gets a stream, if it is unused.
+    fn get_idle_deadline(&self) -> Option<Instant> {
+        self.is_unused().then_some(self.last_activity + IDLE_TIMEOUT)
     }
 
     fn record_reply(&mut self, timeout: &Mutex<StallTimeout>) {

@@ -15,7 +15,7 @@ use heronfs_proto::transfer::{
 };
 use heronfs_proto::{BLOCK_BYTES, BootTime, ChunkSize, Identity, PeerId, Role};
 use tokio::io::AsyncWriteExt;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::chain_counter::ChainCounter;
@@ -115,6 +115,7 @@ struct Session {
     replies: mpsc::Sender<UploadReply>,
     overflow: CancellationToken,
     has_new_blocks: AtomicBool,
+    has_new_stream: Notify,
 }
 
 impl Session {
@@ -165,6 +166,22 @@ impl Session {
         }
     }
 
+    /// Returns a heartbeat once it is due. Without a stream none is, and no timer runs.
+    async fn wait_for_heartbeat(&self) -> UploadReply {
+        loop {
+            while self.streams.lock().is_empty() {
+                self.has_new_stream.notified().await;
+            }
+            tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+            if !self.streams.lock().is_empty() {
+                return match self.has_new_blocks.swap(false, Ordering::Relaxed) {
+                    true => UploadReply::Progress,
+                    false => UploadReply::Heartbeat,
+                };
+            }
+        }
+    }
+
     async fn write_replies(
         &self,
         mut writer: ConnectionWriter,
@@ -172,16 +189,10 @@ impl Session {
     ) -> io::Result<()> {
         let mut batch = Vec::new();
         loop {
-            let receiving = replies.recv_many(&mut batch, REPLY_QUEUE_LENGTH);
-            if tokio::time::timeout(HEARTBEAT_INTERVAL, receiving).await.is_err()
-                && !self.streams.lock().is_empty()
-            {
-                let has_new_blocks = self.has_new_blocks.swap(false, Ordering::Relaxed);
-                batch.push(if has_new_blocks {
-                    UploadReply::Progress
-                } else {
-                    UploadReply::Heartbeat
-                });
+            tokio::select! {
+                biased;
+                _ = replies.recv_many(&mut batch, REPLY_QUEUE_LENGTH) => {}
+                heartbeat = self.wait_for_heartbeat() => batch.push(heartbeat),
             }
             let mut encoded = Vec::new();
             for reply in batch.drain(..) {
@@ -229,6 +240,7 @@ impl<S: ChunkSink> UploadServer<S> {
             replies,
             overflow: CancellationToken::new(),
             has_new_blocks: AtomicBool::new(false),
+            has_new_stream: Notify::new(),
         }));
         let session = &guard.0;
         tokio::select! {
@@ -331,6 +343,7 @@ impl<S: ChunkSink> UploadServer<S> {
             _stop_forwarding: cancellation.clone().drop_guard(),
         };
         session.streams.lock().insert(stream_id, stream);
+        session.has_new_stream.notify_one();
         let task = StreamTask {
             sink: self.sink.clone(),
             pool: self.pool.clone(),
