@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 
-use heronfs_client::RemotePath;
+use futures::{StreamExt, stream};
+use heronfs_client::{PutItem, PutSource, RemotePath};
 use heronfs_proto::{BlobId, ChunkId};
 use tokio::runtime::Runtime;
 
@@ -77,6 +78,41 @@ fn small_files_share_segments_and_each_is_reclaimed_and_repaired_alone() {
         (totals["at_risk_file_count"] == 0).then_some(totals).ok_or("a file is at risk".to_owned())
     });
     assert_eq!(totals["file_count"], chunks.len());
+}
+
+#[test]
+fn bundled_files_have_three_copies_when_acknowledged_while_holders_crash() {
+    let (cluster, runtime) = (TestCluster::start(7), Runtime::new().unwrap());
+    let client = create_admin_client(&cluster, &runtime);
+    let generate_file = |index: usize| generate_content(&index.to_string(), 1 + index * 7 % 3000);
+    let build_item = |index: usize| PutItem {
+        path: format!("/data/{index}").parse().unwrap(),
+        source: PutSource::Bytes(generate_file(index).into()),
+        options: Default::default(),
+    };
+    let (file_count, crash_counts) = (2000, [500, 1000]);
+    let results = client.put_batch(stream::iter(0..file_count).map(build_item));
+    // The uploads of 256 further files continue in their tasks during each crash.
+    let mut batches = results.chunks(250);
+    let (mut acknowledged_count, mut crashed_count) = (0, 0);
+    while let Some(batch) = runtime.block_on(batches.next()) {
+        let holders = cluster.list_holders();
+        for (path, result) in batch {
+            let blob_id = result.unwrap_or_else(|error| panic!("{path}: {error}")).blobs[0].blob_id;
+            assert!(holders[&ChunkId { blob_id, index: 0 }].len() >= 3, "{path}");
+            acknowledged_count += 1;
+        }
+        if crash_counts.contains(&acknowledged_count) {
+            cluster.kill_peers(&[crashed_count]);
+            crashed_count += 1;
+        }
+    }
+    assert_eq!((acknowledged_count, crashed_count), (file_count, 2));
+    cluster.run(&["get", "-r", "/data", "copy"]).expect_success();
+    for index in 0..file_count {
+        let actual = fs::read(cluster.get_local_path(format!("copy/{index}"))).unwrap();
+        assert!(actual == generate_file(index), "file {index} has other content");
+    }
 }
 
 #[test]
