@@ -24,6 +24,9 @@ READER_COUNT = 4
 COPY_CONCURRENCY = 4
 DEPARTURE_INTERVAL_S = 8
 PHASE_S = 30
+# The 9 voters, 2 replacements and the other paused peer.
+MIN_PEERS_WITH_SPARES = 12
+VOTER_TIMEOUT_S = 1800
 MIB = 1 << 20
 
 
@@ -87,7 +90,15 @@ def repeat_operation(name: str, thread_count: int, operation: Callable[[], None]
     print_record(name, count=len(durations), median_s=median_s, p99_s=p99_s, max_s=max_s)
 
 
-def run_shutdown(cluster: Cluster, file_count: int) -> None:
+def wait_for_replacements(cluster: Cluster, voter_count: int, victim_ids: list[int]) -> None:
+    def count_live_voters() -> int:
+        time.sleep(1)
+        return len(set(list_voter_ids(cluster)) - set(victim_ids))
+
+    wait_until(lambda: count_live_voters() == voter_count, "new voters", VOTER_TIMEOUT_S)
+
+
+def run_shutdown(cluster: Cluster, file_count: int, has_spare_voters: bool) -> None:
     """Pause a fifth of the peers, among them the leader and a follower, and then resume them."""
     voter_ids, process_ids = list_voter_ids(cluster), cluster.list_peer_process_ids()
     other_ids = [each for each in process_ids if each not in voter_ids]
@@ -96,11 +107,17 @@ def run_shutdown(cluster: Cluster, file_count: int) -> None:
         for process_id in victim_ids:
             time.sleep(DEPARTURE_INTERVAL_S)
             pauses.enter_context(pause_processes([process_id]))
+        if has_spare_voters:
+            start = time.monotonic()
+            wait_for_replacements(cluster, len(voter_ids), victim_ids)
+            print_record("replacement", all_voters_s=round(time.monotonic() - start, 1))
         time.sleep(PHASE_S)
         measure_command(cluster, file_count, "fsck", "/data")
         print_record("night", paused_count=len(victim_ids), voters=len(list_voter_ids(cluster)))
     start = time.monotonic()
-    wait_until(lambda: len(list_voter_ids(cluster)) == len(voter_ids), "all voters", 1800)
+    wait_until(
+        lambda: len(list_voter_ids(cluster)) == len(voter_ids), "all voters", VOTER_TIMEOUT_S
+    )
     print_record("return", all_voters_s=round(time.monotonic() - start, 1))
     time.sleep(PHASE_S)
 
@@ -113,7 +130,11 @@ def copy_trees(cluster: Cluster, trees: range) -> None:
         list(pool.map(copy_tree, trees))
 
 
-def run_night(cluster: Cluster, source: Path, paths: list[Path], tree_count: int) -> None:
+def run_night(
+    cluster: Cluster, source: Path, paths: list[Path], arguments: argparse.Namespace
+) -> None:
+    tree_count = arguments.trees
+
     def read_file() -> None:
         path = random.choice(paths)
         remote = f"/data/{random.randrange(tree_count)}/{path.relative_to(source)}"
@@ -128,7 +149,8 @@ def run_night(cluster: Cluster, source: Path, paths: list[Path], tree_count: int
         repeat_operation("reads", READER_COUNT, read_file),
         repeat_operation("writes", 1, write_file),
     ):
-        run_shutdown(cluster, tree_count * len(paths))
+        has_spare_voters = not arguments.enroll and arguments.peers >= MIN_PEERS_WITH_SPARES
+        run_shutdown(cluster, tree_count * len(paths), has_spare_voters)
 
 
 def run_steps(cluster: Cluster, source: Path, arguments: argparse.Namespace) -> None:
@@ -136,7 +158,7 @@ def run_steps(cluster: Cluster, source: Path, arguments: argparse.Namespace) -> 
     measure_command(cluster, len(paths), "put", "-r", source, "/data/0")
     copy_trees(cluster, range(1, tree_count))
     report_index_size(cluster, tree_count * len(paths))
-    run_night(cluster, source, paths, tree_count)
+    run_night(cluster, source, paths, arguments)
     report_index_size(cluster, tree_count * len(paths))
 
 
