@@ -54,7 +54,8 @@ In virtual time, a segment without an always-on copy has two within 100 s on bus
 
 ## What is left
 
-- An exchange within the best tier counts against the bounds on further peers, although it costs the least availability. Exempting it may recover some of the rate; it was not measured.
+[concurrent-ingest.md](concurrent-ingest.md) continues this, with a choice of holders by their load and of blobs by their swarms.
+
 - A placement ranks a peer that has missed a probe last, whatever its tier, and the requirement follows that placement.
 - A swarm without always-on members needs holders outside the swarm, or a key that the writer can choose.
 - A pull prefers an idle downlink to a better tier, so the fill after a failure can take a worse one.

@@ -228,6 +228,7 @@ fn build_seed() -> Vec<u8> {
         answer: Some(Answer::Peers(vec![build_contact(3)])),
         zones: Vec::new(),
         tiers: Vec::new(),
+        busy_ids: Vec::new(),
         extra_positions: Default::default(),
     };
     let witnesses = (1..=NEIGHBOR_COUNT).map(|index| (build_contact(index), 3)).collect();

@@ -82,6 +82,7 @@ fn answer_call(target: Target, request: &Request) -> CallResult {
         answer: Some(answer),
         zones: Vec::new(),
         tiers: Vec::new(),
+        busy_ids: Vec::new(),
         extra_positions: Default::default(),
     })))
 }
@@ -499,6 +500,7 @@ fn upload_waits_for_missing_peers_but_not_for_full_ones() {
                 answer,
                 zones: Vec::new(),
                 tiers: Vec::new(),
+                busy_ids: Vec::new(),
                 extra_positions: Default::default(),
             })))
         };

@@ -67,6 +67,7 @@ fn answer_request(request: &Request, status: &PeerStatus) -> Response {
                 answer,
                 zones: Vec::new(),
                 tiers: Vec::new(),
+                busy_ids: Vec::new(),
                 extra_positions: Default::default(),
             })
         }

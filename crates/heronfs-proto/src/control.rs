@@ -350,6 +350,9 @@ pub struct Location {
     /// With a placement: each of its peers whose tier is not `SOMETIMES_OFF`, and that tier.
     #[serde(default)]
     pub tiers: Vec<(PeerId, crate::AvailabilityTier)>,
+    /// With a placement: its peers that announce `link_busy`.
+    #[serde(default)]
+    pub busy_ids: Vec<PeerId>,
 }
 
 /// The result of a lookup. It can be incomplete or stale, and never proves absence.

@@ -10,6 +10,7 @@ mod group;
 mod hedging;
 mod index_call;
 mod lookup;
+mod placed_peers;
 mod procedure;
 mod relay;
 mod router;

@@ -358,9 +358,12 @@ impl Lookup {
     }
 
     fn handle_location(&mut self, now: BootTime, location: Location) {
-        let Location { responder, nearest, answer, zones, extra_positions, tiers } = location;
+        let Location { responder, nearest, answer, zones, extra_positions, tiers, busy_ids } =
+            location;
         self.add_extra_positions(extra_positions);
-        self.router.record_placement(zones, tiers);
+        if let (Subject::Placement(_), Some(Answer::Peers(peers))) = (self.subject, &answer) {
+            self.router.record_placement(peers, zones, tiers, busy_ids);
+        }
         self.has_reply = true;
         self.router.record_reply(now, responder.into());
         match self.subject.is_routed_by_index_peers() {

@@ -111,7 +111,7 @@ impl Procedure for Relay {
             return;
         }
         if let Ok(Response::Location(reply)) = result {
-            let Location { nearest, answer, zones, extra_positions, tiers, .. } =
+            let Location { nearest, answer, zones, extra_positions, tiers, busy_ids, .. } =
                 &mut self.location;
             let nearest_count = nearest.len();
             nearest.extend(reply.nearest);
@@ -119,7 +119,7 @@ impl Procedure for Relay {
             nearest.sort_by_cached_key(|&it| (get_distance(self.subject, extra_positions, it), it));
             nearest.dedup();
             nearest.truncate(nearest_count);
-            (*zones, *tiers) = (reply.zones, reply.tiers);
+            (*zones, *tiers, *busy_ids) = (reply.zones, reply.tiers, reply.busy_ids);
             *answer = reply.answer.filter(|answer| !answer.is_empty());
         }
         self.finish_if_settled(now);

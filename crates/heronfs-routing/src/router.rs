@@ -14,6 +14,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::hedging::{
     ConnectionState, DelayCause, MAX_BUSY_DELAY, MAX_HEDGE_DELAY, MIN_HEDGE_DELAY, RetryBudget,
 };
+use crate::placed_peers::{PeerHints, PlacedPeers};
 use crate::voter_choice::IndexUsage;
 use crate::{CallId, PendingCall};
 
@@ -21,8 +22,6 @@ use crate::{CallId, PendingCall};
 const MAX_CONTACT_COUNT: usize = 256;
 /// The voter lists of this many groups are kept; the least recently updated is evicted.
 const MAX_GROUP_COUNT: usize = 256;
-/// The zones and tiers of this many peers are kept. At the bound all are forgotten; each placement has its own.
-const MAX_ZONE_COUNT: usize = 8192;
 /// A reply or a failure determines a contact's [`Health`] for this long.
 const HEALTH_LIFETIME: Duration = Duration::from_secs(20);
 /// A peer that has queued a handshake counts as busy for this long, the timeout of a handshake.
@@ -87,9 +86,7 @@ pub(crate) struct State {
     /// Whether a seed may relay the first index queries.
     pub(crate) relays_queries: bool,
     contacts: BTreeMap<PeerId, CachedContact>,
-    /// The zones and tiers of the peers in recent placements.
-    zones: BTreeMap<PeerId, String>,
-    tiers: BTreeMap<PeerId, AvailabilityTier>,
+    placed_peers: PlacedPeers,
     /// The connections of late calls.
     connections: BTreeMap<SocketAddr, ConnectionState>,
     /// A relay, and until when its last answer, if that was slow, explains its silence.
@@ -133,27 +130,34 @@ impl Router {
 
     pub(crate) fn record_placement(
         &self,
+        peers: &[Contact],
         zones: Vec<(PeerId, String)>,
         tiers: Vec<(PeerId, AvailabilityTier)>,
+        busy_ids: Vec<PeerId>,
     ) {
-        let mut state = self.lock_state();
-        if (state.zones.len() + zones.len()).max(state.tiers.len() + tiers.len()) > MAX_ZONE_COUNT {
-            (state.zones, state.tiers) = Default::default();
+        let (mut zones, tiers) = (BTreeMap::from_iter(zones), BTreeMap::from_iter(tiers));
+        let placed_peers = &mut self.lock_state().placed_peers;
+        for Contact { peer_id, .. } in peers {
+            let (zone, tier) = (zones.remove(peer_id), tiers.get(peer_id).copied());
+            let is_busy = busy_ids.contains(peer_id);
+            placed_peers.insert_peer(*peer_id, PeerHints { zone, tier, is_busy });
         }
-        state.zones.extend(zones);
-        state.tiers.extend(tiers);
     }
 
-    /// Returns the tiers that placements have named for `peers`.
+    /// Returns the tiers that the latest placements have named for `peers`.
     pub fn list_tiers(&self, peers: &[Contact]) -> BTreeMap<PeerId, AvailabilityTier> {
-        let tiers = &self.lock_state().tiers;
-        peers.iter().filter_map(|it| Some((it.peer_id, *tiers.get(&it.peer_id)?))).collect()
+        self.lock_state().placed_peers.list_hints(peers, |hints| hints.tier)
     }
 
-    /// Returns the zones that placements have named for `peers`.
+    /// Returns the zones that the latest placements have named for `peers`.
     pub fn list_zones(&self, peers: &[Contact]) -> BTreeMap<PeerId, String> {
-        let zones = &self.lock_state().zones;
-        peers.iter().filter_map(|it| Some((it.peer_id, zones.get(&it.peer_id)?.clone()))).collect()
+        self.lock_state().placed_peers.list_hints(peers, |hints| hints.zone.clone())
+    }
+
+    /// Returns those of `peers` whose links were busy in their latest placement.
+    pub fn list_busy_peers(&self, peers: &[Contact]) -> Vec<PeerId> {
+        let get_hint = |hints: &PeerHints| hints.is_busy.then_some(());
+        self.lock_state().placed_peers.list_hints(peers, get_hint).into_keys().collect()
     }
 
     /// Replaces the seeds.

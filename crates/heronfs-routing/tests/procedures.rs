@@ -163,6 +163,7 @@ impl RingModel {
             answer,
             zones: Vec::new(),
             tiers: Vec::new(),
+            busy_ids: Vec::new(),
             extra_positions: Default::default(),
         }
     }
@@ -561,6 +562,7 @@ fn answer_with_isolated_seed(ring: &RingModel, target: Target, request: &Request
         answer: Some(Answer::Peers(peers)),
         zones: Vec::new(),
         tiers: Vec::new(),
+        busy_ids: Vec::new(),
         extra_positions: Default::default(),
     };
     (ROUND_TRIP, Ok(Response::Location(location)))

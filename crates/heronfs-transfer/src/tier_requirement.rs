@@ -3,7 +3,7 @@
 use heronfs_proto::AvailabilityTier;
 
 /// As in a placement, the tiers of this many copies matter.
-const BEST_TIER_COPY_COUNT: usize = 4;
+pub(crate) const BEST_TIER_COPY_COUNT: usize = 4;
 
 /// Element `i` is the number of copies that must be on the tier with index `i` or a better one.
 #[derive(Clone, Copy, Debug, Default)]

@@ -118,7 +118,11 @@ impl Client {
         }
     }
 
-    async fn begin_uploads(&self, volume: &Name, request: IndexRequest) -> Result<Vec<Allocation>> {
+    pub(super) async fn begin_uploads(
+        &self,
+        volume: &Name,
+        request: IndexRequest,
+    ) -> Result<Vec<Allocation>> {
         let requested_at = BootTime::now();
         let reply = self.call_index(volume, request).await?;
         Allocation::list_from_reply(reply, requested_at)

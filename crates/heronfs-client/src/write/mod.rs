@@ -5,6 +5,7 @@ mod append;
 mod backing_file;
 mod backlog_window;
 mod batch;
+mod blob_choice;
 mod chunk;
 mod chunk_buffer;
 mod chunk_sender;

@@ -12,7 +12,6 @@ use heronfs_proto::{BootTime, ChunkId, Contact, FeatureLevel, SegmentId};
 use heronfs_transfer::{Bundler, Chain, OutgoingChunk, StoredCopies, UploadError};
 use tokio::sync::{mpsc, watch};
 
-use super::allocation::PendingBlob;
 use super::chunk::{HashedChunk, RootHasher};
 use super::upload_key::UploadKey;
 use super::{StoredContent, WriteState};
@@ -40,7 +39,8 @@ pub(super) async fn upload_blob(
     key: UploadKey,
 ) -> Result<StoredContent> {
     let allocation = client.allocate_blob(&volume, expected_bytes, is_small).await?;
-    let pending_blob = PendingBlob::new(client.clone(), allocation.blob_id);
+    let (allocation, pending_blob) =
+        client.choose_blob(&volume, allocation, expected_bytes).await?;
     key.choose_key(&client)?;
     let placement = client.find_placement(allocation.blob_id).await;
     let mut upload =

@@ -128,6 +128,7 @@ impl LoadModel {
                     answer,
                     zones: Vec::new(),
                     tiers: Vec::new(),
+                    busy_ids: Vec::new(),
                     extra_positions: Default::default(),
                 };
                 self.cluster.replies.insert(token, Response::Location(location));

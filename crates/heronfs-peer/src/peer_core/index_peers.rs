@@ -53,6 +53,7 @@ impl PeerCore {
             answer: peers.map(Answer::Peers),
             zones: Vec::new(),
             tiers: Vec::new(),
+            busy_ids: Vec::new(),
             extra_positions: Default::default(),
         }
     }

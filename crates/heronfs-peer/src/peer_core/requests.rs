@@ -187,13 +187,15 @@ impl PeerCore {
         let tiers = (list_placed().map(|peer| (peer.peer_id(), peer.get_availability_tier())))
             .filter(|(_, tier)| *tier != heronfs_proto::AvailabilityTier::SOMETIMES_OFF)
             .collect();
+        let busy_ids = list_placed().filter(|peer| peer.link_busy).map(|it| it.peer_id()).collect();
         let nearest = view.list_nearest(key);
         let swarm = matches!(subject, Subject::Swarm(_)).then(|| view.get_swarm(key)).flatten();
         let peers = swarm.into_iter().flat_map(|swarm| swarm.list_members()).chain([view.local()]);
         let extra_positions =
             peers.map(|peer| peer.get_ring_contact()).chain(nearest.iter().copied()).collect();
         let nearest = nearest.into_iter().map(|peer| peer.contact).collect();
-        Location { responder: view.local().contact, nearest, answer, zones, extra_positions, tiers }
+        let responder = view.local().contact;
+        Location { responder, nearest, answer, zones, extra_positions, tiers, busy_ids }
     }
 
     /// Copies that do not count are never moved, so a retirement cannot end with such a fault, or

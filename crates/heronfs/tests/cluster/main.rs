@@ -5,6 +5,7 @@ mod fixture;
 mod access_control;
 mod acknowledgement;
 mod administration;
+mod blob_choice;
 mod capabilities;
 mod concurrent_writers;
 mod configuration;

@@ -199,6 +199,7 @@ fn storage_peer_queries_for_nobody_relays_no_reply_and_learns_no_name() {
                 answer: None,
                 zones,
                 tiers: Vec::new(),
+                busy_ids: Vec::new(),
                 extra_positions,
             })
         }

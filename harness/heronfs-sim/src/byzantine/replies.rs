@@ -126,6 +126,7 @@ impl Simulation {
             zones: Vec::new(),
             extra_positions: Default::default(),
             tiers: Vec::new(),
+            busy_ids: Vec::new(),
         }
     }
 }

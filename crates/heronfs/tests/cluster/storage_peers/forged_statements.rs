@@ -258,8 +258,16 @@ fn client_reads_and_writes_through_a_seed_that_names_false_holders() {
             }
             _ => Answer::Peers(peers),
         });
-        let (zones, extra_positions, tiers) = Default::default();
-        Response::Location(Location { responder, nearest, answer, zones, extra_positions, tiers })
+        let (zones, extra_positions, tiers, busy_ids) = Default::default();
+        Response::Location(Location {
+            responder,
+            nearest,
+            answer,
+            zones,
+            extra_positions,
+            tiers,
+            busy_ids,
+        })
     });
     let run_line = |arguments: &[&str], input: &[u8]| {
         let seeds = format!("{},{}", impostor.contact.address, cluster.peers()[5].address());
