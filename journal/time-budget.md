@@ -115,3 +115,8 @@ saturated for a third to a half of the time, both for other readers. The third h
 2. **Readers serve each other while the holders are over 80% idle.** That costs their uplinks, disks and CPU time, and probably the lone jobs' tail. Next: take from another reader only what the holders cannot supply.
 3. **Concurrent ingest.** A file's slowest chain sets its pace, and always-on holders are no longer exchanged freely.
 4. **Real rates.** Nothing here shows a read of 2 s, in which one timeout costs half of the time.
+
+## The third run
+
+**The questions.** Do the changes to sharing, to the reader's CPU time and to the choice of a chain's holders remove the tails of the second run? One machine cannot show them: they came from 75 readers that serve each other.
+Do writers and the return of the 1,720 hosts disturb the reads?

@@ -17,7 +17,7 @@ def test_each_reader_has_a_machine_and_each_host_its_own_port() -> None:
     assert [host.index for host in PLAN.hosts] == list(range(4000))
     assert len({(host.machine_address, host.port) for host in PLAN.hosts}) == 4000
     readers = [[host.index for host in PLAN.list_hosts(index)] for index in range(75)]
-    assert readers == [[index] for index in WORKLOAD.client_indexes]
+    assert readers == [[index] for index in WORKLOAD.client_indexes[:75]]
 
 
 def test_slowdown_counts_the_jobs_that_share_the_link_and_a_failure_is_infinite(

@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 from harness.adapter import wait_until
-from harness.campus.machine import Machine
+from harness.campus.machine import VOLUME, Machine
 from harness.campus.plan import PlannedHost
 from harness.campus.samples import record_samples
 from harness.disks import EVICTION_PERIOD_S, evict_page_cache
@@ -30,7 +30,7 @@ def wait_for_success(processes: list[Process]) -> None:
 
 def preload_files(machine: Machine, output_directory: Path) -> None:
     """Readers' hosts write, because their links are fast. A write leaves nothing in a cache."""
-    writers = machine.plan.workload.client_indexes[:MAX_WRITER_COUNT]
+    writers = machine.plan.reader_indexes[:MAX_WRITER_COUNT]
     argv = ["heronfs-bench", "preload", f"--host-count={len(writers)}"]
     argv += [f"--output={output_directory}/preload-{machine.index}.jsonl"]
     hosts = [host for host in machine.readers if host.index in writers]
@@ -46,7 +46,7 @@ def measure_tcp(machine: Machine, origin: float, output_directory: Path) -> None
     """All readers at once receive from TCP_FLOW_COUNT random hosts each."""
     plan = machine.plan
     schedule = [f"--start-at={origin}", f"--duration={TCP_DURATION_S}s", "--output=/dev/null"]
-    others = [host for host in plan.hosts if host.index not in plan.workload.client_indexes]
+    others = [host for host in plan.hosts if host.index not in plan.reader_indexes]
     processes = []
     for host in machine.hosts:
         if host in machine.readers:
@@ -92,13 +92,27 @@ def start_jobs(machine: Machine, host: PlannedHost, origin: float, output: Path)
     return jobs
 
 
+def start_writer(machine: Machine, host: PlannedHost, origin: float, output: Path) -> list[Process]:
+    """The host replaces and deletes its own files, and reads those of all writers."""
+    writers, workload = machine.plan.writer_indexes, machine.plan.workload
+    options = [f"--directory=/{VOLUME}/changing-{int(origin)}", f"--files={2 * len(writers)}"]
+    options += ["--min-size=16MiB", "--max-size=64MiB", f"--output={output}"]
+    options += [f"--start-at={origin}", f"--duration={workload.duration_s:.0f}s"]
+    options += [f"--interval={workload.writers.think_s:.0f}s"]
+    options += [f"--host-index={writers.index(host.index)}", f"--host-count={len(writers)}"]
+    return [
+        machine.spawn(host, ["heronfs-bench", *command, *options])
+        for command in (["write"], ["read", "--zipf=0"])
+    ]
+
+
 def inject_faults(machine: Machine, origin: float) -> None:
     workload = machine.plan.workload
     for event in plan_faults(workload, set(workload.client_indexes)):
         for host in machine.hosts:
             if host.index in event.host_indexes:
                 time.sleep(max(0, origin + event.at_s - time.time()))
-                machine.power_off(host)
+                getattr(machine, event.action)(host)
 
 
 def evict_periodically(machine: Machine) -> None:
@@ -109,11 +123,14 @@ def evict_periodically(machine: Machine) -> None:
 
 def run_load(machine: Machine, origin: float, output_directory: Path) -> None:
     workload = machine.plan.workload
-    if any(fault.kind != "power_off" or fault.recover_after_s for fault in workload.faults):
-        raise ValueError("expected only faults of kind power_off, without recover_after_s")
+    if any(fault.kind != "power_off" for fault in workload.faults):
+        raise ValueError("expected only faults of kind power_off")
     machine.limit_disks()
     output = output_directory / f"reads-{machine.index}.jsonl"
     jobs = [job for host in machine.readers for job in start_jobs(machine, host, origin, output)]
+    output = output_directory / f"changing-{machine.index}.jsonl"
+    writers = [host for host in machine.hosts if host.index in machine.plan.writer_indexes]
+    writer_jobs = [job for host in writers for job in start_writer(machine, host, origin, output)]
     if time.time() > origin:
         raise RuntimeError(f"the setup ended {time.time() - origin:.1f} s after the origin")
     threading.Thread(target=inject_faults, args=(machine, origin), daemon=True).start()
@@ -125,4 +142,4 @@ def run_load(machine: Machine, origin: float, output_directory: Path) -> None:
         return time.time() < origin + workload.duration_s + DRAIN_S
 
     record_samples(machine, origin, is_running, output_directory / f"load-{machine.index}.json.gz")
-    wait_for_success(jobs)
+    wait_for_success(jobs + writer_jobs)

@@ -22,7 +22,7 @@ class Machine:
         self.plan = plan
         self.index = index
         self.hosts = plan.list_hosts(index)
-        self.readers = [host for host in self.hosts if host.index in plan.workload.client_indexes]
+        self.readers = [host for host in self.hosts if host.index in plan.reader_indexes]
         self._disk_group = BLKIO_ROOT / f"campus-{index}"
 
     def create_hosts(self) -> None:
@@ -78,13 +78,18 @@ class Machine:
                 os.killpg(process_id, signal.SIGKILL)
         (host.directory / "processes").unlink(missing_ok=True)
 
-    def power_on_hosts(self) -> None:
+    def power_on(self, host: PlannedHost) -> None:
         """A new namespace discards the sockets, as a reboot does."""
+        network.detach_host(host)
+        network.attach_host(self.plan, host)
+        self.start_peer(host)
+        if self._disk_group.exists():
+            self._limit_daemons(host)
+
+    def power_on_hosts(self) -> None:
         for host in self.hosts:
             if not self.list_daemons(host):
-                network.detach_host(host)
-                network.attach_host(self.plan, host)
-                self.start_peer(host)
+                self.power_on(host)
 
     def limit_disks(self) -> None:
         self._disk_group.mkdir(exist_ok=True)
@@ -93,8 +98,7 @@ class Machine:
             evict_page_cache(host.disk_directory)
             spec = self.plan.workload.cluster
             limit_disk(self._disk_group, spec, host.index, host.disk_directory, 1)
-            for process_id in self.list_daemons(host):
-                (self._disk_group / "cgroup.procs").write_text(str(process_id))
+            self._limit_daemons(host)
 
     def get_mount_point(self, host: PlannedHost) -> Path:
         return host.directory / "mount"
@@ -129,6 +133,10 @@ class Machine:
         if process.returncode != 0:
             raise RuntimeError(f"{argv[:2]} exited with {process.returncode}: {output}")
         return output
+
+    def _limit_daemons(self, host: PlannedHost) -> None:
+        for process_id in self.list_daemons(host):
+            (self._disk_group / "cgroup.procs").write_text(str(process_id))
 
     def _is_index_peer(self, host: PlannedHost) -> bool:
         return host.index in self.plan.workload.index_peer_indexes

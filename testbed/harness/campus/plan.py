@@ -57,9 +57,17 @@ class Plan:
     mtu: int
 
     @cached_property
+    def reader_indexes(self) -> list[int]:
+        return self.workload.client_indexes[: self.workload.readers.count]
+
+    @cached_property
+    def writer_indexes(self) -> list[int]:
+        return self.workload.client_indexes[self.workload.readers.count :]
+
+    @cached_property
     def hosts(self) -> list[PlannedHost]:
         """All hosts, by index."""
-        readers = self.workload.client_indexes
+        readers = self.reader_indexes
         others = sorted(set(range(self.workload.cluster.peer_count)) - set(readers))
         machines = range(len(self.addresses))
         hosts = []
@@ -82,7 +90,7 @@ class Plan:
 
     def get_interface_name(self, host_index: int) -> str:
         """Every third reader uses a mount."""
-        return "mount" if self.workload.client_indexes.index(host_index) % 3 == 2 else "cat"
+        return "mount" if self.reader_indexes.index(host_index) % 3 == 2 else "cat"
 
 
 def load_plan(path: Path, overrides: list[str]) -> Plan:

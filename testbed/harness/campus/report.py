@@ -157,7 +157,7 @@ def print_slowest_read(plan: Plan, read: Read, reads: list[Read], samples: Sampl
 
 def print_report(plan: Plan, origin: float, directory: Path) -> int:
     """Return 1 if a read failed."""
-    workload, readers = plan.workload, set(plan.workload.client_indexes)
+    workload, readers = plan.workload, set(plan.reader_indexes)
     reads, samples = load_reads(plan, origin, directory), Samples(plan, directory, "load")
     failed_count = sum("outcome" in read.record for read in reads)
     host_count = len({read.host_index for read in reads})
@@ -166,7 +166,8 @@ def print_report(plan: Plan, origin: float, directory: Path) -> int:
         slowdowns = [1 / fmean(tcp[index]["receiving"][3:-1]) for index in readers & tcp.keys()]
         print(f"slowdown, plain TCP with its headers: {format_percentiles(slowdowns)}")
     print_slowdowns("all", plan, reads)
-    events = plan_faults(workload, readers)
+    events = plan_faults(workload, set(workload.client_indexes))
+    events = [event for event in events if event.action == "power_off"]
     if events:
         start_s, end_s = events[0].at_s, events[-1].at_s
         during = [read for read in reads if read.end_s > start_s and read.start_s < end_s]

@@ -19,7 +19,8 @@ HOST_COLUMNS = ("received_kib", "sent_kib", "disk_reads", "disk_kib", "peer_cpu_
 
 def read_host_counters(machine: Machine, host: PlannedHost, links: dict[str, str]) -> list[int]:
     """Return the values of HOST_COLUMNS. The machine's end of a link sends what a host receives."""
-    link = links[host.device].split()
+    # The device is absent for a moment while its host powers on.
+    link = links.get(host.device, "0 " * 16).split()
     read_count, read_bytes = read_disk_counters([host.disk_directory])
     cpu_ticks = 0
     with suppress(OSError, IndexError):
