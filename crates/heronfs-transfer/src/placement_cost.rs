@@ -51,11 +51,7 @@ pub fn estimate_placement_cost(
             Vec::from_iter(spares.extract_if(.., |peer| is_best(peer)).take(best_count));
         holders.extend(spares.into_iter().take(target_copies - best_count));
         let max_load = holders.iter().map(|peer| get_load(peer)).max().unwrap_or(0);
-        // `link_busy` does not count chains. A swarm has more on each peer if it has few on the best tier.
-        let busy_count = peers.iter().filter(is_best).filter(|peer| peer.is_busy).count();
-        let crowding =
-            (1 + busy_count) as f64 / peers.iter().filter(is_best).count().max(1).pow(2) as f64;
-        cost += (LOAD_FACTOR.powi(max_load) * DEFICIT_FACTOR.powi(deficit as i32) - 1.0) * crowding;
+        cost += LOAD_FACTOR.powi(max_load) * DEFICIT_FACTOR.powi(deficit as i32) - 1.0;
         holders.iter().for_each(|peer| *chain_counts.entry(peer.peer_id).or_default() += 1);
     }
     cost
