@@ -13,6 +13,7 @@ from audit.clients import (
     RANGES,
     RequestError,
     compute_digest,
+    list_tools,
     record_read,
     record_request,
     send_command,
@@ -135,7 +136,7 @@ def run_archivist(
             archive.put_large_tree()
             has_tree = True
         elif len(archive.datasets) < MAX_DATASET_COUNT and generator.random() < 0.2:
-            archive.add_dataset(generator.choice(["cli", "s3", *WRITER_MOUNTS]))
+            archive.add_dataset(generator.choice([*list_tools(), *WRITER_MOUNTS]))
         archive.change_dataset()
 
 
@@ -161,7 +162,7 @@ def run_archive_reader(cluster: Cluster, generator: random.Random, stop: Event) 
                 *map(generator.choice, (paths, dataset_paths)),
             ]
         )
-        interface = generator.choice(["cli", "cli", "s3", READER_MOUNT, *WRITER_MOUNTS])
+        interface = generator.choice(["cli", *list_tools(), READER_MOUNT, *WRITER_MOUNTS])
         range_index = generator.choice([0, generator.randrange(len(RANGES))])
         if (interface, range_index) == ("cli", 0):
             record = {"type": "read", "kind": "read", "interface": "cli", "path": path}

@@ -237,7 +237,9 @@ def print_report(history: list[Record]) -> int:
     print("uploads by their lowest count of always-on copies:", dict(counts_on_tier))
     samples = Counter(record["copy_count"] for record in history if record["type"] == "sample")
     print("samples of the disks by their lowest copy count:", dict(samples))
-    features = Counter[str]()
+    features = Counter(
+        f"{it['interface']}_operations" for it in history if it.get("interface") == "python"
+    )
     for record in history:
         features.update(record["counts"] if record["type"] == "features" else {})
     print("features:", dict(features))

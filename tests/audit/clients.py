@@ -2,6 +2,7 @@
 
 import errno
 import hashlib
+import importlib.util
 import json
 import os
 import re
@@ -11,6 +12,7 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from typing import Any
 
 from audit.cluster import COMMAND_TIMEOUT_S, S3_ADDRESS, S3_KEYS, Cluster, Record
 
@@ -25,6 +27,7 @@ ERRNO_OUTCOMES: dict[int | None, str] = {
     errno.EACCES: "denied",
     errno.EDQUOT: "denied",
 }
+PYTHON_OUTCOMES = {"UnavailableError": "unavailable", "OutcomeUnknownError": "unknown"}
 CURL_COMMAND = ("curl", "-s", "--noproxy", "*", "-w", "%{stderr}%{http_code}")
 CURL_TRUNCATED_EXIT_CODES = (18, 52, 56)
 
@@ -51,6 +54,20 @@ def send_command(cluster: Cluster, *arguments: object, input: bytes = b"") -> by
     if result.returncode:
         raise RequestError(EXIT_OUTCOMES.get(result.returncode, "invalid"), result.stderr.decode())
     return result.stdout
+
+
+def list_tools() -> list[str]:
+    """Return the interfaces other than mounts. The Python package is one if it is installed."""
+    return ["cli", "s3", *["python"] * bool(importlib.util.find_spec("heronfs"))]
+
+
+def get_file_system(cluster: Cluster) -> Any:
+    environment = cluster.build_environment()
+    return importlib.import_module("heronfs").HeronFileSystem(
+        credential=environment["HERONFS_CREDENTIAL"],
+        seeds=environment["HERONFS_SEEDS"].split(","),
+        cache_dir=cluster.directory,
+    )
 
 
 def send_s3_request(path: str, *options: str, input: bytes = b"") -> bytes:
@@ -111,7 +128,9 @@ def read_descriptor(descriptor: int, offset: int, length: int) -> bytes:
 
 
 def read_range(cluster: Cluster, interface: str, path: str, offset: int, length: int) -> bytes:
-    """`interface` is `cli`, `s3` or the name of a mount."""
+    """`interface` is one of `list_tools` or the name of a mount."""
+    if interface == "python":
+        return bytes(get_file_system(cluster).cat_file(path, offset, offset + length))
     if interface == "cli":
         return send_command(cluster, "cat", path, "--offset", offset, "--length", length)
     if interface == "s3":
@@ -128,7 +147,8 @@ def record_request(cluster: Cluster, record: Record, request: Callable[[], Recor
     except RequestError as error:
         record |= {"outcome": error.outcome, "detail": str(error)}
     except OSError as error:
-        record |= {"outcome": ERRNO_OUTCOMES.get(error.errno, "invalid"), "detail": str(error)}
+        outcome = PYTHON_OUTCOMES.get(type(error).__name__) or ERRNO_OUTCOMES.get(error.errno)
+        record |= {"outcome": outcome or "invalid", "detail": str(error)}
     except subprocess.TimeoutExpired as error:
         record |= {"outcome": "invalid", "detail": str(error)}
     append_record(cluster, record | {"end": time.monotonic()})

@@ -10,6 +10,8 @@ from pathlib import Path
 from audit.clients import (
     RequestError,
     describe_content,
+    get_file_system,
+    list_tools,
     open_descriptor,
     read_descriptor,
     record_read,
@@ -132,6 +134,7 @@ class Editor:
         requests: dict[str, Callable[[], object]] = {
             "cli": lambda: send_command(self.cluster, "rm", path),
             "s3": lambda: send_s3_request(path, "-X", "DELETE"),
+            "python": lambda: get_file_system(self.cluster).rm_file(path),
         }
         request = requests.get(interface, Path(self.get_mounted_path(interface, path)).unlink)
         return self.mutate("remove", interface, {path: None}, request)
@@ -141,6 +144,7 @@ class Editor:
         requests: dict[str, Callable[[], object]] = {
             "cli": lambda: send_command(self.cluster, "put", "-", path, input=data),
             "s3": lambda: send_s3_request(path, "-X", "PUT", "--data-binary", "@-", input=data),
+            "python": lambda: get_file_system(self.cluster).pipe_file(path, data),
         }
         return self.mutate("put", interface, {path: data}, requests[interface])
 
@@ -148,13 +152,14 @@ class Editor:
         requests: dict[str, Callable[[], object]] = {
             "cli": lambda: send_command(self.cluster, "cp", source, path),
             "s3": lambda: send_s3_request(path, "-X", "PUT", "-H", f"x-amz-copy-source: {source}"),
+            "python": lambda: get_file_system(self.cluster).cp_file(source, path),
         }
         return self.mutate("copy", interface, {path: self.contents[source]}, requests[interface])
 
     def run_mutation(self) -> bool:
         path, other = self.generator.sample(list(self.contents), 2)
         content, mount = self.contents[path], self.generator.choice(WRITER_MOUNTS)
-        tool = self.generator.choice(["cli", "s3"])
+        tool = self.generator.choice(list_tools())
         kinds = ["put", "create"]
         kinds += ["edit"] * 12 + ["truncate", "remove", "remove", "rename"] if content else []
         kinds += ["copy_file_range"] * 3 + ["copy"] if self.contents[other] else []
@@ -181,7 +186,7 @@ class Editor:
         for _ in range(MUTATIONS_PER_DIRECTORY):
             if stop.is_set() or not self.run_mutation():
                 return
-            interface = self.generator.choice(["cli", "s3", *WRITER_MOUNTS])
+            interface = self.generator.choice([*list_tools(), *WRITER_MOUNTS])
             record_read(self.cluster, interface, self.generator.choice(list(self.contents)))
             time.sleep(0.05)
         for path in [path for path, content in self.contents.items() if content is not None][1:]:

@@ -14,7 +14,14 @@ from typing import Any
 
 from audit import workloads
 from audit.check import ALLOWED_COPY_COUNTS, build_versions, load_history
-from audit.clients import append_record, record_read, record_request, send_command
+from audit.clients import (
+    append_record,
+    get_file_system,
+    list_tools,
+    record_read,
+    record_request,
+    send_command,
+)
 from audit.cluster import Cluster, Record, wait_until
 from audit.editor import WRITER_MOUNTS, Editor, run_steps
 from audit.faults import READER_MOUNT, READER_MOUNT_GROUP_ID
@@ -125,20 +132,24 @@ def record_final_state(cluster: Cluster) -> None:
 def start_front_ends(cluster: Cluster) -> None:
     cluster.run_checked("volume", "retention", "data", "0s")
     cluster.start_s3()
+    if "python" in list_tools():
+        # The client processes are then forked from one whose client is running.
+        get_file_system(cluster).info("/data")
     for mount in WRITER_MOUNTS:
         cluster.start_mount(mount)
     cluster.start_mount(READER_MOUNT, group_id=READER_MOUNT_GROUP_ID)
 
 
 def list_clients(large_content: bytes, large_reader_count: int) -> list[Client]:
+    python = ["python"] * ("python" in list_tools())
     return [
         *(partial(workloads.run_editor, index=index) for index in range(EDITOR_COUNT)),
         *(partial(run_uploader, index=index) for index in range(UPLOADER_COUNT)),
-        *(partial(workloads.run_appender, mount=mount) for mount in WRITER_MOUNTS),
+        *(partial(workloads.run_appender, interface=it) for it in [*WRITER_MOUNTS, *python]),
         *[partial(workloads.run_large_reader, expected=large_content)] * large_reader_count,
         *[workloads.run_reader] * 2,
         workloads.run_attribute_reader,
-        workloads.run_descriptor_reader,
+        *(partial(workloads.run_descriptor_reader, interface=it) for it in [READER_MOUNT, *python]),
     ]
 
 

@@ -26,6 +26,8 @@ from audit.clients import (
     EXIT_OUTCOMES,
     HTTP_OUTCOMES,
     RequestError,
+    get_file_system,
+    list_tools,
     parse_s3_response,
     record_request,
     send_command,
@@ -87,6 +89,10 @@ def upload_stream(
     cluster: Cluster, interface: str, path: str, size: int, pieces: Iterable[bytes]
 ) -> None:
     """Send each piece as soon as `pieces` yields it. `size` is the sum of their lengths."""
+    if interface == "python":
+        with get_file_system(cluster).open(path, "wb") as writer:
+            writer.writelines(pieces)
+        return
     if interface not in ("cli", "s3"):
         with open(f"{cluster.directory / interface}{path}", "wb") as file:
             file.writelines(pieces)
@@ -184,7 +190,7 @@ def run_uploader(cluster: Cluster, generator: random.Random, stop: Event, index:
         if stop.is_set():
             return
         directory = f"/data/upload-{index}-{number}"
-        interface, kind = generator.choice(["cli", "s3", *WRITER_MOUNTS]), "put_stream"
+        interface, kind = generator.choice([*list_tools(), *WRITER_MOUNTS]), "put_stream"
         sizes = [generator.randint(1, MAX_STREAM_BYTES)]
         if generator.random() < 0.3:
             interface, kind = generator.choice(["cli", "s3"]), "put_tree"

@@ -9,12 +9,15 @@ from collections.abc import Iterator
 from contextlib import suppress
 from functools import partial
 from multiprocessing.synchronize import Event
+from typing import Any
 
 from audit.clients import (
     EXIT_OUTCOMES,
     RANGES,
     RequestError,
     compute_digest,
+    get_file_system,
+    list_tools,
     open_descriptor,
     read_descriptor,
     record_read,
@@ -59,7 +62,7 @@ def get_size(cluster: Cluster, path: str, is_listing: bool) -> Record:
 
 def run_reader(cluster: Cluster, generator: random.Random, stop: Event) -> None:
     for path in generate_paths(cluster, generator, stop):
-        interface = generator.choice(["cli", "s3", READER_MOUNT])
+        interface = generator.choice([*list_tools(), READER_MOUNT])
         record_read(cluster, interface, path, generator.randrange(len(RANGES)))
 
 
@@ -72,46 +75,63 @@ def run_attribute_reader(cluster: Cluster, generator: random.Random, stop: Event
             time.sleep(0.01)
 
 
-def run_descriptor_reader(cluster: Cluster, generator: random.Random, stop: Event) -> None:
-    """Keep descriptors open while their versions are replaced, and read them repeatedly."""
-    descriptors: list[tuple[float, str, int]] = []
+def run_descriptor_reader(
+    cluster: Cluster, generator: random.Random, stop: Event, interface: str
+) -> None:
+    """Keep files open while their versions are replaced, and read them repeatedly."""
+    files: list[tuple[float, str, Any]] = []
 
-    def read_digest(descriptor: int) -> Record:
-        return {"digest": compute_digest(read_descriptor(descriptor, *RANGES[2]))}
+    def open_file(path: str) -> Any:
+        if interface == "python":
+            return get_file_system(cluster).open(path)
+        return open(f"{cluster.directory / interface}{path}", "rb", buffering=0)
+
+    def read_digest(file: Any) -> Record:
+        if interface == "python":
+            file.seek(RANGES[2][0])
+            return {"digest": compute_digest(file.read(RANGES[2][1]))}
+        return {"digest": compute_digest(read_descriptor(file.fileno(), *RANGES[2]))}
 
     for path in generate_paths(cluster, generator, stop):
         time.sleep(0.3)
         with suppress(OSError):
-            local = f"{cluster.directory / READER_MOUNT}{path}"
-            descriptors.append((time.monotonic(), path, os.open(local, os.O_RDONLY)))
-        while descriptors and descriptors[0][0] + DESCRIPTOR_LIFETIME_S < time.monotonic():
-            os.close(descriptors.pop(0)[2])
-        for opened_at, path, descriptor in generator.sample(descriptors, min(8, len(descriptors))):
-            record = {"type": "read", "kind": "descriptor", "interface": READER_MOUNT}
+            files.append((time.monotonic(), path, open_file(path)))
+        while files and files[0][0] + DESCRIPTOR_LIFETIME_S < time.monotonic():
+            files.pop(0)[2].close()
+        for opened_at, path, file in generator.sample(files, min(8, len(files))):
+            record = {"type": "read", "kind": "descriptor", "interface": interface}
             details = {"path": path, "opened_at": opened_at, "range_index": 2}
-            record_request(cluster, record | details, partial(read_digest, descriptor))
+            record_request(cluster, record | details, partial(read_digest, file))
 
 
 def build_log_record(record_id: str) -> bytes:
     return record_id.encode().ljust(32) + random.Random(record_id).randbytes(APPEND_BYTES - 32)
 
 
-def run_appender(cluster: Cluster, generator: random.Random, stop: Event, mount: str) -> None:
-    """Append to the log that the other mount appends to at the same time."""
+def run_appender(cluster: Cluster, generator: random.Random, stop: Event, interface: str) -> None:
+    """Append to the log that the other clients append to at the same time."""
 
     def append_to_log(path: str, record_id: str) -> None:
-        with open_descriptor(path, os.O_WRONLY | os.O_APPEND) as descriptor:
+        if interface == "python":
+            with get_file_system(cluster).open(path, "ab") as file:
+                file.write(build_log_record(record_id))
+            return
+        local_path = f"{cluster.directory / interface}{path}"
+        with open_descriptor(local_path, os.O_WRONLY | os.O_APPEND) as descriptor:
             os.write(descriptor, build_log_record(record_id))
 
     for number in itertools.count():
         if stop.is_set():
             return
-        path, record_id = f"/data/logs/{time.monotonic() // LOG_PERIOD_S:.0f}", f"{mount}-{number}"
+        path, record_id = (
+            f"/data/logs/{time.monotonic() // LOG_PERIOD_S:.0f}",
+            f"{interface}-{number}",
+        )
         if cluster.run_command("put", "-", path, "--if-absent").returncode in (0, 7):
-            record = {"type": "append", "kind": "append", "interface": mount, "path": path}
-            request = partial(append_to_log, f"{cluster.directory / mount}{path}", record_id)
+            record = {"type": "append", "kind": "append", "interface": interface, "path": path}
+            request = partial(append_to_log, path, record_id)
             record_request(cluster, record | {"id": record_id}, request)
-        # Both appenders wake at the same instant, so that their commits conflict.
+        # All appenders wake at the same instant, so that their commits conflict.
         time.sleep(0.5 - time.monotonic() % 0.5 + generator.choice([0, 0, 0.1]))
 
 
