@@ -45,18 +45,18 @@ def generate_content(generator: random.Random, size: int) -> bytes:
 
 
 class Archive(Editor):
-    """The only writer of `ARCHIVE_PATH`. `contents` has the files that it may still change."""
+    """The only writer of `ARCHIVE_PATH`. It stops after a change with an unknown outcome."""
 
     def __init__(self, cluster: Cluster, generator: random.Random) -> None:
         super().__init__(cluster, generator, ARCHIVE_PATH)
         self.contents = {}
         self.datasets: list[str] = []
+        self.is_known = True
 
     def change_files(
         self, kind: str, interface: str, changes: Changes, request: Callable[[], object]
     ) -> None:
-        if not self.mutate(kind, interface, changes, request):
-            self.contents = {path: it for path, it in self.contents.items() if path not in changes}
+        self.is_known = self.is_known and self.mutate(kind, interface, changes, request)
         with (self.cluster.directory / "archive-paths").open("a") as file:
             file.write("".join(f"{path}\n" for path in changes))
 
@@ -128,7 +128,7 @@ def run_archivist(
 ) -> None:
     """`is_final` is set once the cluster has packs and snapshots."""
     has_tree = False
-    while not stop.wait(CHANGE_INTERVAL_S):
+    while archive.is_known and not stop.wait(CHANGE_INTERVAL_S):
         if not is_final.is_set():
             continue
         if not has_tree:

@@ -28,7 +28,13 @@ from audit.clients import append_record, record_read
 from audit.cluster import Record, get_peer_address, wait_until
 from audit.disk_audit import TARGET_COPY_COUNT, record_features, record_fsck
 from audit.faults import wait_for_recovery
-from audit.host_faults import cut_power, freeze_disk, run_concurrent_faults, throttle_link
+from audit.host_faults import (
+    cut_power,
+    freeze_disk,
+    run_concurrent_faults,
+    run_host_fault,
+    throttle_link,
+)
 from audit.hosts import CLIENT_HOST_COUNT
 from audit.record import (
     create_large_file,
@@ -269,7 +275,8 @@ class CampusRun:
             other_kind = self.generator.choice(DISK_KINDS + ERASING_KINDS * 2 + TRANSIENT_KINDS)
             self.run_round([next(disk_kinds), other_kind])
             if time.monotonic() > deadline:
-                return
+                break
+        self.finish_faults([run_host_fault(self.campus, "power_cut", self.indexes, 0, 1)])
 
     def list_stores(self) -> list[Path]:
         """Return the directories of all chunks and caches."""

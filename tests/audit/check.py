@@ -230,7 +230,11 @@ def print_report(history: list[Record]) -> int:
     for label, outcomes in sorted(counts.items()):
         print(f"{label}: {dict(outcomes)}")
     faults = [record for record in history if record["type"] == "fault"]
-    writes = [record for record in history if record["type"] in ("write", "append", "upload")]
+    writes = [
+        record
+        for record in history
+        if record["type"] in ("write", "append", "upload", "small_write")
+    ]
     copy_counts = Counter(record["copy_count"] for record in writes if "copy_count" in record)
     print("uploads by their lowest copy count at the acknowledgement:", dict(copy_counts))
     counts_on_tier = Counter(it["always_on_count"] for it in writes if "always_on_count" in it)

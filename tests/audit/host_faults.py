@@ -224,6 +224,9 @@ def run_host_fault(
     start = time.monotonic()
     if kind in HOST_FAULTS:
         with ExitStack() as faults:
+            # No peer may outlive another's power cut, or complete its writes after its own.
+            for index in targets if kind == "power_cut" else ():
+                cluster.peers[index].send_signal(signal.SIGSTOP)
             for index in targets:
                 faults.enter_context(HOST_FAULTS[kind](cluster, index))
             time.sleep(duration_s)

@@ -25,7 +25,7 @@ from audit.clients import (
 from audit.cluster import Cluster, Record, wait_until
 from audit.editor import WRITER_MOUNTS, Editor, run_steps
 from audit.faults import READER_MOUNT, READER_MOUNT_GROUP_ID
-from audit.uploads import find_holders, run_uploader
+from audit.uploads import find_holders, run_small_writer, run_uploader
 
 LARGE_FILE_BYTES = 48 << 20
 EDITOR_COUNT = 3
@@ -148,6 +148,7 @@ def list_clients(large_content: bytes, large_reader_count: int) -> list[Client]:
         *(partial(workloads.run_appender, interface=it) for it in [*WRITER_MOUNTS, *python]),
         *[partial(workloads.run_large_reader, expected=large_content)] * large_reader_count,
         *[workloads.run_reader] * 2,
+        *[run_small_writer] * 2,
         workloads.run_attribute_reader,
         *(partial(workloads.run_descriptor_reader, interface=it) for it in [READER_MOUNT, *python]),
     ]

@@ -43,6 +43,10 @@ PIECE_DELAYS_S = (0, 0.3)
 # Over one batch of the index.
 TREE_FILE_COUNT = 300
 CONCURRENT_OBJECT_COUNT = 24
+SERIES_FILE_COUNT = 100
+SERIES_INTERVAL_S = 0.03
+# The last attempt follows the longest outage.
+MAX_DOWNLOAD_COUNT = 4
 MAX_CANCELLATION_DELAY_S = 0.02
 # The peers that have the file of each `<blob id>.<chunk index>`.
 Holders = dict[str, set[int]]
@@ -177,10 +181,13 @@ def write_files(
     return count_acknowledged_copies(cluster, directory, always_on)
 
 
-def compare_files(cluster: Cluster, directory: str, expected: dict[str, bytes]) -> None:
+def compare_files(
+    cluster: Cluster, directory: str, expected: dict[str, bytes], unknown_name: str = ""
+) -> None:
     with TemporaryDirectory(dir=cluster.directory) as target:
         send_command(cluster, "get", "-r", directory, target)
-        if {path.name: path.read_bytes() for path in Path(target).iterdir()} != expected:
+        paths = (path for path in Path(target).iterdir() if path.name != unknown_name)
+        if {path.name: path.read_bytes() for path in paths} != expected:
             raise RequestError("invalid", f"{directory} differs from its acknowledged files")
 
 
@@ -204,3 +211,41 @@ def run_uploader(cluster: Cluster, generator: random.Random, stop: Event, index:
             record_request(cluster, record, partial(compare_files, cluster, directory, files))
         cluster.run_command("rm", "-r", directory)
         time.sleep(1)
+
+
+def write_small_file(cluster: Cluster, interface: str, path: str, content: bytes) -> None:
+    if interface == "s3":
+        put_object(path, content, is_cancelled=False)
+    else:
+        upload_stream(cluster, interface, path, len(content), [content])
+
+
+def run_small_writer(cluster: Cluster, generator: random.Random, stop: Event) -> None:
+    """Write small files one at a time, so that each power cut closely follows an acknowledgement.
+
+    A series ends at its first failure, and is read once the cluster answers again.
+    """
+    for number in itertools.count():
+        directory, files = f"/data/small-{number}", {}
+        if stop.is_set():
+            return
+        if cluster.run_command("mkdir", directory).returncode:
+            continue
+        interface = generator.choice([*list_tools()[1:], *WRITER_MOUNTS])
+        record = {"type": "small_write", "kind": "put_small", "interface": interface}
+        for name in map(str, range(SERIES_FILE_COUNT)):
+            path, content = (
+                f"{directory}/{name}",
+                generator.randbytes(generator.randint(1, 1 << 16)),
+            )
+            request = partial(write_small_file, cluster, interface, path, content)
+            if record_request(cluster, record | {"path": path}, request) != "ok":
+                break
+            files[name] = content
+            time.sleep(SERIES_INTERVAL_S)
+        record = {"type": "download", "kind": "get_tree", "interface": "cli", "path": directory}
+        request = partial(compare_files, cluster, directory, files, str(len(files)))
+        for _ in range(MAX_DOWNLOAD_COUNT):
+            if record_request(cluster, record, request) == "ok":
+                cluster.run_command("rm", "-r", directory)
+                break
