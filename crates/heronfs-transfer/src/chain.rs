@@ -4,29 +4,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use heronfs_proto::transfer::{Bypass, Contention, MAX_CHAIN_LENGTH, UploadFailure};
+use heronfs_proto::transfer::{Bypass, Contention, MAX_CHAIN_LENGTH};
 use heronfs_proto::{AvailabilityTier, BootTime, Contact, PeerId};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OnceCell};
 
 use crate::head_rotation::HeadRotation;
 use crate::holder_loads::{Claim, HolderLoads};
+use crate::penalties::Penalties;
 use crate::remote_loads::RemoteLoads;
-use crate::stall_timeout::STALL_TIMEOUT;
 use crate::tier_requirement::TierRequirement;
 use crate::uploader::TRANSMIT_WINDOW_BYTES;
 use crate::window::Window;
 
-/// A holder that refused a chunk is not chosen for this long, unless there is no other candidate.
-const FAILURE_PENALTY: Duration = Duration::from_secs(5);
-/// The same for a slow or silent holder, which takes about a second to detect again.
-const SLOW_PENALTY: Duration = Duration::from_secs(60);
-/// A silent holder may only be overloaded. If no other candidate has its tier, it is tried again
-/// after this long, and after twice as long with each further silence.
-const SILENCE_RETRY_DELAY: Duration = Duration::from_secs(2);
-/// A holder that is silent or busy often recovers, and the cause may be the writer's own link. So a chunk
-/// waits for one of a required tier until other holders have received chunks for this long.
-const TIER_GRACE_PERIOD: Duration = Duration::from_secs(5);
 /// Each further set of holders is another way to lose the file. So a segment spreads to at most this
 /// many peers beyond its target for contention with an upload, with a download, and for a slow holder.
 const MAX_EXTRA_HOLDERS_FOR_UPLOAD: usize = 2;
@@ -191,157 +181,7 @@ impl Chain {
     }
 }
 
-/// The holders that a writer avoids. It has at most one entry for each peer that failed within
-/// [`SLOW_PENALTY`].
-#[derive(Debug, Default)]
-pub(crate) struct Penalties {
-    expiries: BTreeMap<PeerId, Expiry>,
-    /// The sender and the receiver of the last hop that was slow.
-    last_slow_hop: Option<(PeerId, PeerId)>,
-}
-
-#[derive(Debug, Default)]
-struct Expiry {
-    /// Until then, new chunks prefer other holders.
-    penalty: BootTime,
-    /// Until then, chunks in flight skip the holder. It is at most `penalty`.
-    bypass: BootTime,
-    /// Until then, the holder has failed. Afterwards it is only slow, and may be retained.
-    failure: BootTime,
-    silence_count: u32,
-    grace: Grace,
-    /// The time of the penalty, if its only evidence is that a report of the holder was late.
-    lag_detected_at: Option<BootTime>,
-}
-
-/// The progress of the [`TIER_GRACE_PERIOD`] of a holder.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-enum Grace {
-    /// The holder has not failed since it last received a chunk.
-    #[default]
-    Unused,
-    /// No other holder has received a chunk since its failure.
-    Pending,
-    Until(BootTime),
-}
-
-impl Expiry {
-    fn begin_grace(&mut self) {
-        if self.grace == Grace::Unused {
-            self.grace = Grace::Pending;
-        }
-    }
-}
-
 impl Penalties {
-    pub(crate) fn is_penalized(&self, now: BootTime, peer_id: PeerId) -> bool {
-        self.expiries.get(&peer_id).is_some_and(|expiry| now < expiry.penalty)
-    }
-
-    pub(crate) fn is_bypassed(&self, now: BootTime, peer_id: PeerId) -> bool {
-        self.expiries.get(&peer_id).is_some_and(|expiry| now < expiry.bypass)
-    }
-
-    fn has_failed(&self, now: BootTime, peer_id: PeerId) -> bool {
-        self.expiries.get(&peer_id).is_some_and(|expiry| now < expiry.failure)
-    }
-
-    /// Returns whether a chunk that needs the tier of `peer_id` is sent to it.
-    fn is_usable_for_tier(&self, now: BootTime, peer_id: PeerId) -> bool {
-        !self.has_failed(now, peer_id)
-            || match self.expiries[&peer_id].grace {
-                Grace::Unused => false,
-                Grace::Pending => true,
-                Grace::Until(end) => now < end,
-            }
-    }
-
-    /// Records that `peer_id` has received a chunk, which ends a transient failure of its own, and shows that
-    /// those of other holders are not due to the writer.
-    pub(crate) fn record_receipt(&mut self, now: BootTime, peer_id: PeerId) {
-        for (id, expiry) in &mut self.expiries {
-            if *id == peer_id && expiry.grace != Grace::Unused {
-                (expiry.grace, expiry.failure, expiry.silence_count) = Default::default();
-            } else if expiry.grace == Grace::Pending {
-                expiry.grace = Grace::Until(now + TIER_GRACE_PERIOD);
-            }
-        }
-    }
-
-    fn add_penalty(&mut self, now: BootTime, peer_id: PeerId, penalty: Duration) -> &mut Expiry {
-        self.expiries.retain(|_, expiry| now < expiry.penalty);
-        let expiry = self.expiries.entry(peer_id).or_default();
-        expiry.penalty = expiry.penalty.max(now + penalty);
-        expiry.lag_detected_at = None;
-        expiry
-    }
-
-    /// A holder with a slow disk forwards at full rate, so it is not bypassed. A bypass would send
-    /// each chunk again to the holders behind it, which would write it twice.
-    pub(crate) fn add_slow_disk(&mut self, now: BootTime, peer_id: PeerId) {
-        self.add_penalty(now, peer_id, SLOW_PENALTY).lag_detected_at = Some(now);
-    }
-
-    /// Ends a recent penalty of `peer_id` for lag, because a holder before it in the chain, which
-    /// relays its blocks and its reports, has turned out to be silent.
-    pub(crate) fn remove_lag_penalty(&mut self, now: BootTime, peer_id: PeerId) {
-        let detected_at = self.expiries.get(&peer_id).and_then(|expiry| expiry.lag_detected_at);
-        if detected_at.is_some_and(|time| now - time <= STALL_TIMEOUT.end) {
-            self.expiries.remove(&peer_id);
-        }
-    }
-
-    pub(crate) fn add_failure(&mut self, now: BootTime, peer_id: PeerId, failure: UploadFailure) {
-        let penalty = match failure {
-            UploadFailure::Slow | UploadFailure::Unreachable => SLOW_PENALTY,
-            _ => FAILURE_PENALTY,
-        };
-        let expiry = self.add_penalty(now, peer_id, penalty);
-        expiry.bypass = expiry.bypass.max(now + penalty);
-        match failure {
-            UploadFailure::Slow => {}
-            UploadFailure::Unreachable | UploadFailure::Busy => expiry.begin_grace(),
-            _ => expiry.grace = Grace::Unused,
-        }
-        match failure {
-            UploadFailure::Slow => {}
-            // Each chunk in flight reports the same silence.
-            UploadFailure::Unreachable if now < expiry.failure => {}
-            UploadFailure::Unreachable => {
-                let factor = 2u32.saturating_pow(expiry.silence_count);
-                expiry.failure = now + (SILENCE_RETRY_DELAY * factor).min(penalty);
-                expiry.silence_count += 1;
-            }
-            _ => expiry.failure = expiry.failure.max(now + penalty),
-        }
-    }
-
-    /// Penalizes a holder that has made no progress for so long that it is not retained either. If it
-    /// `has_sender`, that holder may be the cause, so the failure can be transient.
-    pub(crate) fn add_stall(&mut self, now: BootTime, peer_id: PeerId, has_sender: bool) {
-        let expiry = self.add_penalty(now, peer_id, SLOW_PENALTY);
-        (expiry.bypass, expiry.failure) = (expiry.penalty, expiry.penalty);
-        match has_sender {
-            true => expiry.begin_grace(),
-            false => expiry.grace = Grace::Unused,
-        }
-    }
-
-    /// Penalizes the receiver of a slow hop, or its sender if that was slow to another one too.
-    pub(crate) fn add_slow_hop(&mut self, now: BootTime, sender_id: PeerId, receiver_id: PeerId) {
-        let slow_id = match self.last_slow_hop.replace((sender_id, receiver_id)) {
-            Some((last_sender_id, last_receiver_id))
-                if last_sender_id == sender_id && last_receiver_id != receiver_id =>
-            {
-                self.expiries.remove(&last_receiver_id);
-                sender_id
-            }
-            _ => receiver_id,
-        };
-        self.add_failure(now, slow_id, UploadFailure::Slow);
-        self.expiries.entry(slow_id).or_default().lag_detected_at = Some(now);
-    }
-
     /// Counts the candidates of `chain` that have no penalty and are not in `used_ids`.
     pub(crate) fn count_spares(&self, now: BootTime, chain: &Chain, used_ids: &[PeerId]) -> usize {
         let state = chain.state.lock();
@@ -522,7 +362,7 @@ impl Penalties {
             retained.extend(awaited.filter(|it| is_penalized(it)));
             let holder = awaited.or_else(|| {
                 unused.min_by_key(|it| {
-                    let expiry = is_penalized(it).then(|| self.expiries[&it.peer_id].penalty);
+                    let expiry = is_penalized(it).then(|| self.get_penalty_end(it.peer_id));
                     (expiry, get_rank(it))
                 })
             });
@@ -540,7 +380,7 @@ impl Penalties {
         chain: &Chain,
         stored: &[Contact],
     ) -> Vec<PeerId> {
-        if self.expiries.is_empty() {
+        if self.is_empty() {
             return Vec::new();
         }
         self.build_selection(now, chain, stored).retained.iter().map(|it| it.peer_id).collect()
@@ -581,267 +421,11 @@ impl Penalties {
             let head_index = rotation % holders.len();
             holders.rotate_left(head_index);
         }
-        penalized.sort_by_key(|contact| self.expiries[&contact.peer_id].penalty);
+        penalized.sort_by_key(|contact| self.get_penalty_end(contact.peer_id));
         holders.extend(local_holders.into_iter().chain(penalized));
         holders
     }
 }
 
 #[cfg(test)]
-pub(crate) mod tests {
-    use Contention::{Download, Upload};
-
-    use super::*;
-
-    pub(crate) fn build_contact(id: u128) -> Contact {
-        Contact { peer_id: PeerId(id), address: ([127, 0, 0, 1], 1).into() }
-    }
-
-    fn select_ids(penalties: &Penalties, now: BootTime, count: u128, rotation: usize) -> Vec<u128> {
-        let chain = Chain::new((0..count).map(build_contact).collect(), 4);
-        let holders = penalties.select_holders(now, &chain, rotation, &[], |_| false);
-        holders.iter().map(|contact| contact.peer_id.0).collect()
-    }
-
-    #[test]
-    fn failed_holder_is_replaced_by_a_spare_until_its_penalty_expires() {
-        let mut penalties = Penalties::default();
-        penalties.add_failure(BootTime::ZERO, PeerId(1), UploadFailure::Busy);
-        assert_eq!(select_ids(&penalties, BootTime::ZERO, 6, 1), [2, 3, 4, 0]);
-        assert_eq!(select_ids(&penalties, BootTime::ZERO + FAILURE_PENALTY, 6, 1), [1, 2, 3, 0]);
-    }
-
-    #[test]
-    fn failed_holder_comes_last_if_there_is_no_spare() {
-        let mut penalties = Penalties::default();
-        penalties.add_failure(BootTime::ZERO, PeerId(1), UploadFailure::Slow);
-        assert_eq!(select_ids(&penalties, BootTime::ZERO, 4, 1), [2, 3, 0, 1]);
-    }
-
-    #[test]
-    fn contended_holders_are_replaced_in_position_while_spares_permit() {
-        for (candidate_count, expected) in
-            [(4, [0, 1, 2, 3]), (5, [4, 1, 2, 3]), (20, [8, 5, 6, 7])]
-        {
-            let penalties = Penalties::default();
-            let chain = Chain::new((0..candidate_count).map(build_contact).collect(), 4);
-            for id in [0, 0, 1, 2, 3, 4] {
-                penalties.replace_holder(
-                    BootTime::ZERO,
-                    &chain,
-                    PeerId(id),
-                    Download,
-                    &HolderLoads::default(),
-                    |_| false,
-                );
-            }
-            let holders = penalties.select_holders(BootTime::ZERO, &chain, 0, &[], |_| false);
-            assert_eq!(holders, expected.map(build_contact));
-        }
-    }
-
-    #[test]
-    fn replacements_for_downloads_end_at_their_bound() {
-        let (penalties, chain) =
-            (Penalties::default(), Chain::new((0..100).map(build_contact).collect(), 4));
-        for id in 0..50 {
-            penalties.replace_holder(
-                BootTime::ZERO,
-                &chain,
-                PeerId(id),
-                Download,
-                &HolderLoads::default(),
-                |_| false,
-            );
-        }
-        assert_eq!(chain.list_replacements().len(), MAX_SEGMENT_REPLACEMENTS);
-    }
-
-    #[test]
-    fn contention_with_uploads_tries_every_spare_and_leaves_replacements_for_downloads() {
-        let (penalties, chain) =
-            (Penalties::default(), Chain::new((0..20).map(build_contact).collect(), 4));
-        for (id, contention) in (3..20).map(|id| (id, Upload)).chain([(0, Download)]) {
-            penalties.replace_holder(
-                BootTime::ZERO,
-                &chain,
-                PeerId(id),
-                contention,
-                &HolderLoads::default(),
-                |_| false,
-            );
-        }
-        let holders = penalties.select_holders(BootTime::ZERO, &chain, 0, &[], |_| false);
-        assert_eq!(holders, [3, 1, 2, 19].map(build_contact));
-    }
-
-    #[test]
-    fn download_moves_to_a_replaced_holder_unless_that_had_a_recent_download() {
-        let (penalties, chain) =
-            (Penalties::default(), Chain::new((0..5).map(build_contact).collect(), 4));
-        let replace_holder = |now, id, contention| {
-            penalties.replace_holder(
-                now,
-                &chain,
-                PeerId(id),
-                contention,
-                &HolderLoads::default(),
-                |_| false,
-            );
-            let holders = penalties.select_holders(now, &chain, 0, &[], |_| false);
-            Vec::from_iter(holders.iter().map(|contact| contact.peer_id.0))
-        };
-        let (start, later) = (BootTime::ZERO, BootTime::ZERO + DOWNLOAD_REUSE_DELAY);
-        assert_eq!(replace_holder(start, 0, Upload), [4, 1, 2, 3]);
-        assert_eq!(replace_holder(start, 1, Upload), [4, 1, 2, 3]);
-        assert_eq!(replace_holder(start, 1, Download), [4, 0, 2, 3]);
-        assert_eq!(replace_holder(start, 2, Download), [4, 0, 2, 3]);
-        assert_eq!(replace_holder(later, 2, Download), [4, 0, 1, 3]);
-    }
-
-    #[test]
-    fn spares_keep_the_spread_over_zones() {
-        let build_chain = || {
-            let zones = (0..9).map(|id| (PeerId(id), (id % 2).to_string())).collect();
-            Chain::new((0..9).map(build_contact).collect(), 6).with_zones(zones)
-        };
-        let (mut penalties, chain) = (Penalties::default(), build_chain());
-        // Peer 7 is the only spare in the zone of these.
-        for id in [1, 3, 5] {
-            penalties.replace_holder(
-                BootTime::ZERO,
-                &chain,
-                PeerId(id),
-                Upload,
-                &HolderLoads::default(),
-                |_| false,
-            );
-        }
-        let holders = penalties.select_holders(BootTime::ZERO, &chain, 0, &[], |_| false);
-        assert_eq!(holders, [0, 7, 2, 3, 4, 5].map(build_contact));
-
-        penalties.add_failure(BootTime::ZERO, PeerId(1), UploadFailure::Busy);
-        let holders = penalties.select_holders(BootTime::ZERO, &build_chain(), 0, &[], |_| false);
-        assert_eq!(holders, [0, 2, 3, 4, 5, 7].map(build_contact));
-    }
-
-    fn claim_ids(loads: &mut HolderLoads, chain: &Chain) -> Vec<u128> {
-        let penalties = Penalties::default();
-        penalties.claim_holders(BootTime::ZERO, chain, loads, |_| false);
-        let holders = penalties.select_holders(BootTime::ZERO, chain, 0, &[], |_| false);
-        holders.iter().map(|contact| contact.peer_id.0).collect()
-    }
-
-    #[test]
-    fn parallel_chains_share_holders_only_without_a_less_loaded_spare() {
-        let mut loads = HolderLoads::default();
-        let chains = [(); 4].map(|()| Chain::new((0..5).map(build_contact).collect(), 3));
-        let holder_ids = chains.each_ref().map(|chain| claim_ids(&mut loads, chain));
-        assert_eq!(holder_ids, [[0, 1, 2], [0, 4, 3], [3, 1, 2], [0, 1, 4]]);
-        assert_eq!(claim_ids(&mut loads, &chains[0]), [0, 1, 2], "a running chain stays");
-        assert_eq!(loads.count_chains(), 4);
-        drop(chains);
-        assert_eq!((loads.count_chains(), loads.get_load(PeerId(0))), (0, 0));
-    }
-
-    #[test]
-    fn only_a_download_moves_a_chain_to_a_holder_of_another_chain() {
-        let mut loads = HolderLoads::default();
-        let chains = [(); 2].map(|()| Chain::new((0..4).map(build_contact).collect(), 2));
-        chains.iter().for_each(|chain| drop(claim_ids(&mut loads, chain)));
-        for (contention, expected) in [(Upload, [0, 1]), (Download, [2, 1])] {
-            let (now, penalties) = (BootTime::ZERO, Penalties::default());
-            penalties.replace_holder(now, &chains[0], PeerId(0), contention, &loads, |_| false);
-            assert_eq!(claim_ids(&mut loads, &chains[0]), expected);
-        }
-    }
-
-    #[test]
-    fn contended_holder_is_replaced_only_by_a_spare_with_fewer_chains_of_other_writers() {
-        for (spare_counts, expected) in [([2, 3], [0, 1]), ([2, 1], [3, 1])] {
-            let (mut loads, chain) =
-                (HolderLoads::default(), Chain::new((0..4).map(build_contact).collect(), 2));
-            claim_ids(&mut loads, &chain);
-            for (id, chain_count) in [0, 2, 3].into_iter().zip([2].into_iter().chain(spare_counts))
-            {
-                let load = heronfs_proto::transfer::HolderLoad { chain_count, other_traffic: None };
-                chain.remote_loads.lock().record_reply(PeerId(id), Some(load));
-            }
-            let (now, penalties) = (BootTime::ZERO, Penalties::default());
-            penalties.replace_holder(now, &chain, PeerId(0), Upload, &loads, |_| false);
-            assert_eq!(claim_ids(&mut loads, &chain), expected);
-        }
-    }
-
-    #[test]
-    fn failed_holder_of_a_parallel_chain_is_replaced_by_an_idle_spare() {
-        let mut loads = HolderLoads::default();
-        let chains = [(); 2].map(|()| Chain::new((0..6).map(build_contact).collect(), 2));
-        chains.iter().chain(&chains).for_each(|chain| drop(claim_ids(&mut loads, chain)));
-        let (now, mut penalties) = (BootTime::ZERO, Penalties::default());
-        penalties.add_failure(now, PeerId(0), UploadFailure::Unreachable);
-        for _ in 0..2 {
-            penalties.claim_holders(now, &chains[0], &mut loads, |_| false);
-            let holders = penalties.select_holders(now, &chains[0], 0, &[], |_| false);
-            assert_eq!(holders, [1, 4].map(build_contact));
-        }
-    }
-
-    #[test]
-    fn parallel_chain_keeps_its_spread_over_zones() {
-        let build_chain = || {
-            let zones =
-                [(0, "a"), (1, "b"), (2, "a"), (3, "a")].map(|(id, it)| (PeerId(id), it.into()));
-            Chain::new((0..4).map(build_contact).collect(), 2).with_zones(zones.into())
-        };
-        let (mut loads, chains) = (HolderLoads::default(), [build_chain(), build_chain()]);
-        assert_eq!(chains.each_ref().map(|chain| claim_ids(&mut loads, chain)), [[0, 1], [2, 1]]);
-    }
-
-    #[test]
-    fn parallel_chain_keeps_four_copies_on_the_best_tier() {
-        let build_chain = || {
-            let tiers = (0..5).map(|id| (PeerId(id), AvailabilityTier::ALWAYS_ON)).collect();
-            Chain::new((0..12).map(build_contact).collect(), 6).with_tiers(tiers)
-        };
-        let (mut loads, chains) = (HolderLoads::default(), [build_chain(), build_chain()]);
-        assert_eq!(
-            chains.each_ref().map(|chain| claim_ids(&mut loads, chain))[1],
-            [0, 1, 2, 3, 7, 6]
-        );
-    }
-
-    #[test]
-    fn slow_always_on_holder_is_replaced_within_its_tier_with_any_number_of_zones() {
-        for zone_count in [1, 2, 3, 12] {
-            let zones = (0..12).map(|id| (PeerId(id), (id % zone_count).to_string())).collect();
-            let tiers = [0, 1, 2, 3, 9].map(|id| (PeerId(id), AvailabilityTier::ALWAYS_ON));
-            let chain = Chain::new((0..12).map(build_contact).collect(), 6);
-            let chain = chain.with_zones(zones).with_tiers(tiers.into());
-            let mut penalties = Penalties::default();
-            penalties.add_failure(BootTime::ZERO, PeerId(1), UploadFailure::Slow);
-            let holders = penalties.select_holders(BootTime::ZERO, &chain, 0, &[], |_| false);
-            assert_eq!(holders, [0, 2, 3, 4, 5, 9].map(build_contact), "{zone_count} zones");
-        }
-    }
-
-    #[test]
-    fn holder_on_the_host_of_the_writer_never_forwards() {
-        let (penalties, chain) =
-            (Penalties::default(), Chain::new((0..6).map(build_contact).collect(), 4));
-        let is_local = |contact: &Contact| *contact == build_contact(1);
-        for rotation in 0..8 {
-            let holders = penalties.select_holders(BootTime::ZERO, &chain, rotation, &[], is_local);
-            assert_eq!(holders[3..], [build_contact(1)]);
-        }
-    }
-
-    #[test]
-    fn sender_that_is_slow_to_two_receivers_is_replaced_instead_of_them() {
-        let mut penalties = Penalties::default();
-        penalties.add_slow_hop(BootTime::ZERO, PeerId(0), PeerId(1));
-        assert_eq!(select_ids(&penalties, BootTime::ZERO, 6, 0), [0, 2, 3, 4]);
-        penalties.add_slow_hop(BootTime::ZERO, PeerId(0), PeerId(2));
-        assert_eq!(select_ids(&penalties, BootTime::ZERO, 6, 0), [1, 2, 3, 4]);
-    }
-}
+pub(crate) mod tests;

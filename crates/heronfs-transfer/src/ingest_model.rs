@@ -12,8 +12,9 @@ use heronfs_proto::{AvailabilityTier, BootTime, Contact, PeerId};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
-use crate::chain::{Chain, Penalties};
+use crate::chain::Chain;
 use crate::holder_loads::HolderLoads;
+use crate::penalties::Penalties;
 use crate::{BLOB_CHOICE_COUNT, PlacedPeer, estimate_placement_cost};
 
 const PEER_COUNT: usize = 4000;

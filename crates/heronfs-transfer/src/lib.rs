@@ -20,6 +20,7 @@ mod hop;
 mod ingest_model;
 mod local_addresses;
 mod monitor;
+mod penalties;
 mod placement_cost;
 mod remote_loads;
 mod server;

@@ -10,8 +10,9 @@ use std::time::Duration;
 use heronfs_proto::transfer::{Bypass, Contention, CopyState, HolderEvent, UploadFailure};
 use heronfs_proto::{BootTime, Contact, MIN_COPIES, PeerId};
 
-use crate::chain::{Chain, MAX_REPLACEMENTS, Penalties};
+use crate::chain::{Chain, MAX_REPLACEMENTS};
 use crate::holder_loads::HolderLoads;
+use crate::penalties::Penalties;
 use crate::uploader::{MIN_CHUNKS_IN_TRANSMIT_WINDOW, TRANSMIT_WINDOW_BYTES};
 
 /// A holder is never considered slow before a chunk has waited this long for it. It exceeds the
