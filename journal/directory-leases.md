@@ -51,7 +51,7 @@ From latencies under a round trip of 20 ms; the earlier counts are from 0.2.0:
 | Count the upload's replies as the confirmation (not built) | It saves 1 of 4 round trips, but holders use the confirmation to tell a writer's upload from a forged one. |
 | Content in the log entry (not built) | The only way to 2 round trips and 1 fsync. Reads, encryption, `fsck` and a later move to holders all need a second path. |
 
-A SQLite insert still takes 36 round trips, in the commits for its locks, its journal and its pages. Only locks that outlast their release would change that.
+[small-commits.md](small-commits.md) continues this. A SQLite insert then took 36 round trips, in the commits for its locks, its journal and its pages. Only locks that outlast their release would change that.
 
 ## What the simulator finds
 
@@ -91,7 +91,33 @@ longer and uneven, so MooseFS's time in the same run is in parentheses.
 
 **300 readers.** Each looked up a file of the writer's directory twice a second, on the writer's 4 cores. In five alternating rounds of 3 s the writer stored 2,783 files alone and 2,678 beside them, 4% fewer.
 Single rounds ranged from 38% fewer to 51% more, so this does not prove a bound of 10%. The first write took 34 to 49 ms instead of 6 to 17. In the simulator, whose leader needs 0.13 ms for each
-message, the median write is within 10%, but 200 writes took 22% longer: the recall took 90 ms, and the renewals of all holders then arrive together every 250 ms. A longer and random wait would halve and spread those; it is not built.
+message, the median write is within 10%, but 200 writes took 22% longer: the recall took 90 ms, and the renewals of all holders then arrive together every 250 ms.
+
+The wait is now random, from 150 to 350 ms. In the simulator, over 500 writes and three seeds, the 99th percentile of a write fell from 40–51 ms to 20–23, and the added total time from 27–31% to 19–28%.
+That leader is descheduled after one message in 20, so it exaggerates. With real clients, again on the cores of the peers and the writer, four rounds stored 7, 10, 10 and 12% fewer files
+beside the readers, and the median write was 3 to 10% slower. The first write took 89 to 133 ms, which is 3 to 4% of a round. So the bound of 10% is not shown on 3 shared cores.
+What remains is mostly the readers' own queries, each of which can start a heartbeat round (from reading). A random delay before a refused lease is requested again gained nothing, and was removed.
+
+## Walks
+
+`rsync` with nothing to do waited for 20 lease reads in turn, each of 2 round trips: one for each subdirectory, and one for each name that overlapping writes of the same mount had left unknown.
+
+| option | result |
+|---|---|
+| Cache a subdirectory's times from its parent's page (not built) | A new rule of coherence, and no gain for a cold tree. |
+| Prefetch after any two misses in one parent (not built) | An `import` would lease hundreds of unrelated packages, and their writers would pay for recalls. |
+| **Prefetch 8 if the previous sibling was just used, and read a page for 4 unknown names** | Chosen. It only sends the same requests earlier. A cold `find` fell from 70 to 37 ms, and that `rsync` from 129 to 98. |
+
+## Exclusive creations in the simulator
+
+`heronfs-sim --reservations` runs the client's `AllNames` and `LeaseHolder`; the tasks around them are a model. 200 seeds passed, with 2,551 faults and 12,164 opens without a request.
+
+| disabled rule | first failing seed |
+|---|---|
+| No name is taken after the release has begun; or without a lease that shows it absent | 1; 1 |
+| A pending name is not taken twice; gets its own reservation; keeps that | 2; 2; 2 |
+| The index refuses other clients' creations | 2 |
+| It reserves all names only if no single one is reserved | 32 |
 
 ## An independent check
 
