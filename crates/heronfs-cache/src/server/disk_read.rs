@@ -39,6 +39,10 @@ impl StoredRun {
         is_resident(&self.file, std::slice::from_ref(&self.range))
     }
 
+    pub fn is_retained(&self) -> bool {
+        self.pages.get().is_some()
+    }
+
     /// Keeps the run in the page cache while a clone of it exists. It blocks unless the run is
     /// resident, and returns false if the run is unreadable.
     pub fn retain_pages(&self) -> bool {

@@ -195,3 +195,22 @@ fn chunk_that_a_slow_disk_has_in_part_is_fetched_whole() {
     let partial_read_count = scenario.cluster.volume.0.lock().partial_read_count;
     assert!(partial_read_count < CHUNK_COUNT / 2, "holders read {partial_read_count} parts");
 }
+
+#[test]
+fn runs_that_wait_for_a_slow_consumer_stay_in_the_page_cache() {
+    let (mut scenario, blob) = crate::start_with_long_file(Duration::ZERO);
+    assert!(!scenario.is_read_from_cache(&blob));
+    let released_at = BootTime::now() + Duration::from_secs(8);
+    scenario.cluster.run_until("the peer releases its memory", |_| BootTime::now() >= released_at);
+    scenario.cluster.volume.0.lock().cache_read_time = Duration::from_secs(3600);
+    let read =
+        Read { batch_time: Duration::from_millis(1500), ..scenario.describe_whole_read(blob) };
+    let handle = scenario.cluster.start_read(read);
+    let evicted_at = BootTime::now() + Duration::from_secs(1);
+    scenario.cluster.run_until("the consumer is in mid-read", |_| BootTime::now() >= evicted_at);
+    scenario.evict_cache_files();
+    let result = scenario.cluster.finish_read(handle);
+    assert!(result.is_complete);
+    let miss_count = result.origins.iter().filter(|it| **it != Origin::Cache).count();
+    assert_eq!(miss_count, 0);
+}

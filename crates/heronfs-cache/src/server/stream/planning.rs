@@ -101,14 +101,8 @@ impl Stream<'_> {
             run = Some(tokio::time::timeout(PROBE_TIMEOUT, self.read_run(extent)).await.ok()??);
         }
         let state = self.state.borrow();
-        let is_sent_soon = state.missing_ids.is_empty()
-            && state.pending_runs.back().is_none_or(|it| it.resident.is_some());
         let run =
             run.filter(|_| state.pending_runs.len() + state.count_open_runs() < MAX_OPEN_RUNS);
-        if let Some(run) = run.clone().filter(|_| !is_sent_soon) {
-            // This waits for the lock of each page, which its writeback can hold.
-            tokio::task::spawn_blocking(move || run.retain_pages());
-        }
         let resident = run.map(|run| (run, BootTime::now()));
         Some(PendingRun { extent: extent.clone(), resident })
     }

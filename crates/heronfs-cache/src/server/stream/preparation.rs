@@ -11,13 +11,15 @@ use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use super::{State, Stream};
-use crate::server::Requester;
 use crate::server::disk_read::{DISK_TIMEOUT, RESIDENCE_TIME, StoredRun};
+use crate::server::{Requester, run_blocking};
 
 /// Each open run holds a file descriptor.
 pub(super) const MAX_OPEN_RUNS: usize = 24;
 /// The disk can pause for this long without causing a fetch.
 const MAX_DELAY: Duration = Duration::from_millis(100);
+/// A prepared run that has waited this long is kept in the page cache. A faster stream saves that cost.
+const RETENTION_DELAY: Duration = Duration::from_millis(100);
 /// The part of the time for a whole chunk that the shortest read takes too.
 const SEEK_SHARE: f64 = 0.25;
 
@@ -51,6 +53,20 @@ impl Refetch {
 }
 
 impl State {
+    /// Returns the prepared runs that nothing keeps in the page cache, each with the time of its check.
+    fn iter_evictable_runs(&self) -> impl Iterator<Item = (&StoredRun, BootTime)> {
+        self.prepared_runs.iter().filter_map(|prepared| match prepared {
+            PreparedRun::Resident(run, checked_at) if !run.is_retained() => {
+                Some((run, *checked_at))
+            }
+            _ => None,
+        })
+    }
+
+    fn count_pending_blocks(&self) -> u64 {
+        self.pending_runs.iter().map(|run| run.extent.blocks.len() as u64).sum()
+    }
+
     /// Returns the number of prepared runs that have a file.
     pub(super) fn count_open_runs(&self) -> usize {
         self.prepared_runs.iter().filter(|run| matches!(run, PreparedRun::Resident(..))).count()
@@ -58,8 +74,37 @@ impl State {
 }
 
 impl Stream<'_> {
-    /// Prepares the stored runs in order, one at a time.
     pub(super) async fn prepare_runs(&self) -> Infallible {
+        tokio::select! {
+            never = self.prepare_pending_runs() => never,
+            never = self.retain_waiting_runs() => never,
+        }
+    }
+
+    /// An evicted run would be fetched only in its turn, and the link would idle for a disk read each time.
+    async fn retain_waiting_runs(&self) -> Infallible {
+        loop {
+            self.wait_until(|state| state.iter_evictable_runs().next().is_some()).await;
+            tokio::time::sleep(RETENTION_DELAY).await;
+            let now = BootTime::now();
+            let runs: Vec<_> = (self.state.borrow().iter_evictable_runs())
+                .filter(|&(_, checked_at)| now - checked_at >= RETENTION_DELAY)
+                .map(|(run, _)| run.clone())
+                .collect();
+            if !runs.is_empty() {
+                // This waits for the lock of each page, which its writeback can hold.
+                run_blocking(move || {
+                    for run in runs.iter().filter(|run| run.is_resident()) {
+                        run.retain_pages();
+                    }
+                })
+                .await;
+            }
+        }
+    }
+
+    /// Prepares the stored runs in order, one at a time.
+    async fn prepare_pending_runs(&self) -> Infallible {
         let mut refetch = Weak::new();
         loop {
             self.wait_until(|state| {
@@ -99,8 +144,10 @@ impl Stream<'_> {
             return PreparedRun::Resident(run, BootTime::now());
         }
         let fetch = refetch.upgrade().unwrap_or_else(|| {
-            let (block_count, locator) =
-                (extent.blocks.len() as u64, self.cache.host.create_locator());
+            // What has evicted this run has probably evicted the later ones.
+            let block_count =
+                self.state.borrow().count_pending_blocks().max(extent.blocks.len() as u64);
+            let locator = self.cache.host.create_locator();
             let stream = self.cache.exchange.open_stream(block_count, false, locator);
             Arc::new(Refetch { stream, blocks: Mutex::default() })
         });
