@@ -43,6 +43,18 @@ impl Scheduler {
         extra_seconds: Option<f64>,
     ) -> LoadOutcome {
         let blob = &self.blobs[&blob_id];
+        let is_shared = self.is_shared(blob, &blocks, MIN_SHARING_READERS);
+        let needs_no_holder = match is_shared {
+            // The window has room only while those readers have all the requests that they can serve.
+            true => {
+                self.window.is_fast()
+                    && (self.was_window_full || blob.requested.contains(blocks.start))
+            }
+            false => self.is_claimed(now, blob, &blocks),
+        };
+        if needs_no_holder {
+            return LoadOutcome::Skipped;
+        }
         let Some((mut source_id, _)) = self.choose_holder(now, blob, &blocks) else {
             let mut links = blob.iter_links(self.chunk_size, blocks.start);
             let is_connected = links.any(|(id, _)| self.sources[&id].is_connected);
@@ -66,16 +78,10 @@ impl Scheduler {
             let costs = self.iter_holder_costs(now, blob, &blocks).filter(|it| is_eligible(it.0));
             costs.min_by(|left, right| left.1.total_cmp(&right.1)).map(|(id, _)| id)
         };
-        let is_shared = self.is_shared(blob, &blocks, MIN_SHARING_READERS);
         let chosen_id = if is_shared && !self.window.is_fast() {
             Some(source_id).filter(|&id| is_ready(id) && self.is_holder_idle(id))
         } else if is_shared {
-            // The window has room only while those readers have all the requests that they can serve.
-            (!self.was_window_full && !blob.requested.contains(blocks.start))
-                .then(|| find_cheapest(&|id| is_ready(id) && self.is_holder_idle(id)))
-                .flatten()
-        } else if self.is_claimed(now, blob, &blocks) {
-            return LoadOutcome::Skipped;
+            find_cheapest(&|id| is_ready(id) && self.is_holder_idle(id))
         } else if is_ready(source_id) {
             Some(source_id)
         } else if let Some(extra_seconds) = extra_seconds {
@@ -221,7 +227,10 @@ impl Scheduler {
             } else if link.buffered.contains(blocks.start) {
                 queue_seconds / 2.0
             } else {
-                (queue_seconds + self.estimate_read_seconds(source_id, blocks)) * DISK_TIME_WEIGHT
+                // A cache's fast link would otherwise make its disk, which its own host needs, the cheapest.
+                let exponent = 1 + i32::from(link.is_cache && self.window.is_fast());
+                (queue_seconds + self.estimate_read_seconds(source_id, blocks))
+                    * DISK_TIME_WEIGHT.powi(exponent)
             };
             let own_count: u32 =
                 loads.clone().map(|it| blob.assigned.count_range(&it.blocks)).sum();

@@ -60,6 +60,8 @@ const MIN_BUSY_TICK: Duration = Duration::from_millis(10);
 const MAX_BUSY_TICK: Duration = Duration::from_millis(50);
 /// An assignment ranks every source, so a large window is refilled in this many steps.
 const REFILLS_PER_WINDOW: usize = 16;
+/// A stream's loads are assigned once in a holder's time for one block for each other stream, up to this many.
+const MAX_LOAD_INTERVAL_BLOCKS: usize = 4;
 const IDLE_TICK: Duration = Duration::from_secs(1);
 
 /// An action for the driver.
@@ -350,9 +352,7 @@ impl Scheduler {
     /// Returns the next action. Call it until `None` after every input.
     pub fn poll_output(&mut self) -> Option<Output> {
         if let Some(now) = self.pending.requested_at.take() {
-            while let Some(stream_id) = self.pending.stream_ids.pop_first() {
-                self.assign_stream_loads(now, stream_id);
-            }
+            self.assign_pending_loads(now);
             self.pending.block_count = 0;
             self.assign_requests(now);
             self.was_window_full =
@@ -362,6 +362,24 @@ impl Scheduler {
             }
         }
         self.outputs.pop_front()
+    }
+
+    /// Assigns the loads of the pending streams. That rates the holders of each chunk that has none, so
+    /// while several streams fill a fast link, a long one stays pending until its interval has passed.
+    fn assign_pending_loads(&mut self, now: BootTime) {
+        let is_deferrable = self.was_window_full && self.window.is_fast();
+        let block_count = self.streams.len().saturating_sub(1).min(MAX_LOAD_INTERVAL_BLOCKS);
+        let seconds = self.window.holders.get_block_seconds() * block_count as f64;
+        for stream_id in std::mem::take(&mut self.pending.stream_ids) {
+            let Some(stream) = self.streams.get_mut(&stream_id) else { continue };
+            if is_deferrable && stream.is_long && (now - stream.assigned_at).as_secs_f64() < seconds
+            {
+                self.pending.stream_ids.insert(stream_id);
+            } else {
+                stream.assigned_at = now;
+                self.assign_stream_loads(now, stream_id);
+            }
+        }
     }
 
     fn trace_state(&self, now: BootTime) {

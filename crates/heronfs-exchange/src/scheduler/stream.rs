@@ -72,6 +72,8 @@ pub(super) struct Stream {
     pub received_at: BootTime,
     /// The budget's `share_position` at which the stream's requests would equal its share.
     pub share_position: u64,
+    /// When its loads were last assigned.
+    pub assigned_at: BootTime,
     pub awaited: Option<AwaitedBlock>,
     pub profiler: Profiler,
     /// The blocks that are next in order and wait for their batch to fill.

@@ -71,6 +71,8 @@ struct Figures {
     disk_ratio: f64,
     /// The blocks that crossed the readers' links, for each one that was consumed.
     link_ratio: f64,
+    /// The part of those that other readers sent.
+    reader_fraction: f64,
 }
 
 impl FastReaders {
@@ -226,6 +228,8 @@ impl FastReaders {
         figures.disk_ratio = get_disk_ratio(&plane);
         figures.link_ratio =
             traffic.received_block_count as f64 / traffic.delivered_block_count as f64;
+        figures.reader_fraction =
+            1.0 - traffic.holder_block_count as f64 / traffic.received_block_count as f64;
         figures
     }
 }
@@ -294,6 +298,28 @@ fn list_scenarios() -> Vec<(&'static str, FastReaders)> {
         min_live_count: 1,
         ..faculty.clone()
     };
+    // A third of the testbed's `campus`, with one job on each host.
+    let slow_campus = FastReaders {
+        profile: Profile { zone_link_count: None, ..many_sources.profile },
+        holder_count: 1300,
+        zone_count: 13,
+        fast_host_count: 24,
+        reads_per_job: 2,
+        file_count: Some(32),
+        zipf_exponent: Some(0.75),
+        seed_count: 4,
+        fault_period_factor: 4,
+        ..lone_jobs.clone()
+    };
+    // A sixth of the testbed's `campus`, with 4 jobs on each host.
+    let slow_jobs = FastReaders {
+        fast_host_count: 12,
+        jobs_per_host: 4,
+        reads_per_job: 1,
+        file_count: Some(16),
+        seed_count: 2,
+        ..slow_campus.clone()
+    };
     // The hosts of the campus that read its most popular file, with all of their links.
     let crowd = FastReaders {
         fast_host_count: 30,
@@ -317,6 +343,8 @@ fn list_scenarios() -> Vec<(&'static str, FastReaders)> {
     vec![
         ("popular-jobs", popular_jobs),
         ("crowd", crowd),
+        ("slow-jobs", slow_jobs),
+        ("slow-campus", slow_campus),
         ("many-sources", many_sources),
         ("rereads", rereads),
         ("campus", campus),
@@ -498,12 +526,14 @@ fn report_fast_reads() {
             let get_mean =
                 |get: fn(&Figures) -> f64| runs.iter().map(get).sum::<f64>() / runs.len() as f64;
             print!(
-                "{name}: {}; {:.3} times the bound at most, {} MiB, {:.2} disk and {:.3} link bytes per byte",
+                "{name}: {}; {:.3} times the bound at most, {} MiB, {:.2} disk and {:.3} link bytes per byte, \
+                 {:.2} from readers",
                 describe_percentiles(runs.iter().flat_map(|run| run.slowdowns.clone()).collect()),
                 find_worst(runs.iter().flat_map(|run| run.excess_slowdowns.clone()).collect()),
                 runs.iter().map(|run| run.peak_mib).max().unwrap_or(0),
                 get_mean(|run| run.disk_ratio),
                 get_mean(|run| run.link_ratio),
+                get_mean(|run| run.reader_fraction),
             );
             let others = Vec::from_iter(runs.iter().flat_map(|it| it.slow_host_slowdowns.clone()));
             match others.is_empty() {
