@@ -96,6 +96,37 @@ A run is now one consuming stream. Loaded, a cold read through the peer took 4.5
 - **Polling** after a page read gained nothing, because the kernel reads ahead. From the host's cache with 128 KiB reads: 0.98 GB/s at 2.10 with it, 1.00 at 2.06 without its yield, and 1.05 at 1.74 without it (loaded).
 - **Not built.** Only root can raise the kernel's read-ahead. `FUSE_NOTIFY_STORE` could fill pages on other cores, but it raises the length and overwrites modified pages.
 
+## Evicted pages
+
+The guest kernels of the test machines evict idle pages in bursts, one page every few MiB. A second load on the same hosts counts its reads as first reads, although mounts and caches still have the files.
+Measured on loaded cores, once each: 3 mounts at 400 Mbit/s, 50 peers at 40 Mbit/s with cold disks of 12 IOPS, chunks of 1 MiB, and 4 files of 320 to 400 MiB.
+
+| slowest rereads through the mount | before | after |
+|---|---|---|
+| The kernel's own evictions | 4.97, 4.49, 2.36 | None occurred. |
+| One page in every 1, 2, 6 or 16 MiB is evicted before each read | 5.41, 2.88, 2.35 | 1.26, 1.23, 1.22 |
+
+A trace of the misses showed why the rule of four holes had failed:
+
+- The kernel sends the holes of one `read` concurrently, and each one that arrived out of order ended the scan.
+- The rate was that of the last second of waiting. One late block made it a small fraction of the link's, and no gap was then worth streaming.
+- One long gap ended the scan, and the next began with a read-ahead of a few MiB.
+
+A scan now has a credit, which each hole raises by the link's bytes in two seeks and lowers by its gap. It is also the read-ahead. What remains is the four seeks before a scan, about 1 s, and the start of its stream.
+The cost: 6 of 13 rereads had 0.3 to 0.6 before, because their holes were cheap enough, and now 1 of 14 has.
+
+**The host's cache had the same kind of fault.** It prepares 24 runs from the page cache, and fetched an evicted one only in its turn, each with an idle link for a holder's disk read: up to 29 s at
+a twentieth of the real rates (computed). A read of the cache's disk by another host puts chunks into the page cache, so that also hit files that were otherwise cold.
+
+| runs that are mapped, and so stay in the page cache | result |
+|---|---|
+| Those that follow a miss when they are planned (before) | Simulated: all 48 waiting blocks of a slow consumer were fetched again. |
+| Every prepared run | None was, but a hit cost 0.15 core-seconds per GB more. |
+| **Every prepared run that has waited 100 ms** | None was, and a fast stream maps nothing. |
+
+**The first reads of a file.** With a buffer of 256 KiB, a scan was recognized after three reads that each waited for a disk: about 1 s at a twentieth of the real rates (computed), or the 0.05 that the mount
+lost to `cat` at full size. A mount whose last large file was read beyond 16 MiB now speculates from the first read. Its gain was not measured alone.
+
 ## `get` and pipes
 
 A C program on 4 cores, GB/s and core-seconds per GB of the writer alone:

@@ -84,3 +84,29 @@ A smaller one of 28 hosts with 3 jobs does not reproduce that tail (1.11), so it
 
 With stalling holders or beside slow readers, the slowest reads have one segment with 2 holders, or with 3 that others use too. An unstriped file loses 0.05 to 0.1 while a consumer of 4 times
 the link's rate takes what the last segments left in memory.
+
+## Holders before readers: built twice, not kept
+
+In [the run at full size](time-budget.md), other readers supplied 52% of the bytes while the holders were over 80% idle. The plan was to take from a reader only what the holders cannot supply.
+A shared chunk got a load if its segment had spare holders, and readers got no request for it until it was nearly late. All rows are simulated; `slow-campus` and `slow-jobs` have that run's rates and popularity.
+
+| a segment's holders are spare if | scenario | p50, p90, p99 | from readers | disk bytes per byte |
+|---|---|---|---|---|
+| Never (kept) | `slow-campus`, lone jobs | 1.033, 1.076, 1.116 | 40% | 0.63 |
+| Over half are idle | | 1.035, 1.082, 1.166 | 30% | 0.68 |
+| Three quarters are idle | | 1.033, 1.081, 1.143 | 30% | 0.69 |
+| Never (kept) | `slow-jobs`, 4 on each host | 0.734, 0.912, 0.991 | 56% | 0.42 |
+| Half of the file's holders would stay idle | | 0.734, 0.913, 0.990 | 53% | 0.51 |
+| They have reserved less than a chunk each | | 0.734, 0.913, 0.990 | 47% | 0.53 |
+| Never (kept) | `crowd` | 1.20, 1.30, 1.35 | 92% | 0.10 |
+| They have reserved less than a chunk each | | 1.22, 1.34, 1.37 | 92% | 0.10 |
+
+**The idle holders are those of other files.** A file of 2.6 GB keeps about 40 live holders, which carry 3 lone jobs, or 13 that share their hosts' links with three others. The nine most popular of 96 files
+have 40% of the jobs, and each has more than half of that number (computed). A holder that a later reader takes is missing to the foremost one, which has no other source.
+
+**Sharing did not make reads slow.** Measured once with 4 readers at 250 Mbit/s that supplied each other, 90 peers and chunks of 1 MiB, the seven reads that took over 85% from readers had 0.97 to 1.04.
+The simulator does not reproduce the tail of 1.84 either. It has neither a mount nor a host's cache, and [both had a fault](fast-read-paths.md#evicted-pages) of that size. No run at full size has confirmed that they were the cause.
+
+Two changes remain. The disk of another host's cache costs twice a holder's on a fast link, which was not measured alone. And while several streams fill a fast link, each one's loads are assigned once in
+a holder's time for up to 4 blocks, because rating the skipped chunks took most of the scheduler's CPU time. For a lone stream that interval took `crowd` from 1.20, 1.30, 1.35 to 1.25, 1.35, 1.40, so it has none.
+With 4 jobs it took the p99 of `faculty` from 1.029 to 1.037, and cut the scheduler's CPU time by about a third.
