@@ -21,13 +21,18 @@ use crate::errno::Result;
 use crate::inode::Inode;
 use crate::watchdog::{Task, encode_range};
 
-const MAX_LOADER_COUNT: usize = 2;
+/// A run has at most this many whole steps in its buffer.
+const MAX_LOADER_COUNT: usize = 4;
 /// The reader, the stream and the replies need cores too.
-const CORES_PER_LOADER: usize = 4;
+const MIN_CORE_COUNT: usize = 4;
+const CORES_PER_LOADER: usize = 2;
 
 static LOADER_COUNT: LazyLock<usize> = LazyLock::new(|| {
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    (core_count / CORES_PER_LOADER).min(MAX_LOADER_COUNT)
+    match core_count {
+        ..MIN_CORE_COUNT => 0,
+        _ => (core_count / CORES_PER_LOADER).min(MAX_LOADER_COUNT),
+    }
 });
 
 /// What the loaders of one reader share.
