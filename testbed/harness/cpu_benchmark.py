@@ -1,4 +1,4 @@
-"""Measure GB/s and core-seconds per GB of one client on unshaped links and tmpfs."""
+"""Measure GB/s, core-seconds per GB and the peak memory of one client, on tmpfs."""
 
 import argparse
 import fnmatch
@@ -23,22 +23,25 @@ from harness.network import run_batch
 from harness.processes import read_group_usage
 from harness.workload import MIB, ClusterSpec, ReaderSpec, SizeClass, Workload, WriterSpec
 
-SERVER_COUNT = 8
+CLIENT_LINK_FACTOR = 10
+JOB_COUNT = 4
+RESET_PEAK_RSS = "5"
 TIMEOUT_S = 300
 SOURCE_PATH = f"/{VOLUME}/source"
 # This volume has no retention, so that each run frees the copies of the previous one.
 OUTPUT_PATH = "/scratch/output"
-FIGURE_NAMES = ("gb_s", "client_core_s_per_gb", "server_core_s_per_gb")
+FIGURE_NAMES = ("gb_s", "client_core_s_per_gb", "server_core_s_per_gb", "daemon_peak_mib")
 
 
 @dataclass(frozen=True)
 class Case:
-    """`script` prints the file, unless `verification` does that afterwards."""
+    """`script` prints the file, unless it `is_self_checking` or `verification` prints that."""
 
     script: str
     prepare: Callable[[], object] = lambda: None
     verification: str | None = None
     uses_peer: bool = False
+    is_self_checking: bool = False
 
 
 class ClientHost:
@@ -64,8 +67,15 @@ class ClientHost:
             cat = shlex.join(self._build_argv(uses_peer, "cat", SOURCE_PATH))
             get = shlex.join(self._build_argv(uses_peer, "get", SOURCE_PATH, str(output)))
             curl = shlex.join([*heronfs_s3.CURL_ARGV, url + SOURCE_PATH])
+            length = source.stat().st_size // JOB_COUNT
+            job = f"{cat} --offset $0 --length {length} | cmp -i 0:$0 -n {length} - {source}"
+            jobs = (
+                f"seq 0 {length} {(JOB_COUNT - 1) * length} | "
+                f"xargs -P {JOB_COUNT} -n 1 bash -o pipefail -c {shlex.quote(job)}"
+            )
             return {
                 "cat": build_case(cat, prepare_case),
+                "jobs": build_case(jobs, prepare_case, is_self_checking=True),
                 "pipe": build_case(f"{cat} | dd bs=1M status=none", prepare_case),
                 "get": build_case(get, prepare_case, f"cat {output}; rm {output}"),
                 "mount": build_case(f"{dd} bs=1M", partial(prepare_case, self._start_mount)),
@@ -106,6 +116,15 @@ class ClientHost:
         self._repeat_command("cache", "status")
         self._has_peer = True
 
+    def take_peak_mib(self) -> int:
+        """Return the sum of the daemons' peak resident memory since the previous call."""
+        total_kib = 0
+        for daemon in self.host.daemons:
+            status = Path(f"/proc/{daemon.pid}/status").read_text()
+            total_kib += int(status.partition("VmHWM:")[2].split()[0])
+            Path(f"/proc/{daemon.pid}/clear_refs").write_text(RESET_PEAK_RSS)
+        return total_kib // 1024
+
     def finish_run(self) -> None:
         """Stop the front end, and empty the cache, which would also serve the other clients."""
         while len(self.host.daemons) > self._has_peer:
@@ -139,7 +158,10 @@ class ClientHost:
 
 
 class CpuBenchmark:
-    def __init__(self, adapter: HeronfsAdapter, binaries: list[Path], file_mib: int) -> None:
+    def __init__(
+        self, adapter: HeronfsAdapter, binaries: list[Path], file_mib: int, link_mbit: int
+    ) -> None:
+        self._link_mbit = link_mbit
         self._adapter, self._cluster = adapter, adapter.cluster
         hosts = zip(self._cluster.infrastructure, binaries, strict=True)
         self.clients = [ClientHost(adapter, host, binary) for host, binary in hosts]
@@ -155,6 +177,8 @@ class CpuBenchmark:
             self._run_on_server("put", str(self.source), SOURCE_PATH)
             self._adapter.wait_for_replication()
             self._has_source = True
+        if self._link_mbit:
+            limit_links(self._cluster, self._link_mbit)
         rows: list[list[tuple[float, ...]]] = [[] for _ in self.clients]
         for run_index in range(run_count + 1):
             for client, client_rows in zip(self.clients, rows, strict=True):
@@ -178,16 +202,18 @@ class CpuBenchmark:
         if case.uses_peer:
             client.start_peer()
         case.prepare()
-        checks_output = is_verified and not case.verification
+        checks_output = is_verified and not (case.verification or case.is_self_checking)
         script = f"({case.script}) " + ("| cksum" if checks_output else "> /dev/null")
         if profile:
             cores = ",".join(map(str, os.sched_getaffinity(0)))
             script = f"perf record -q -N -g -C {cores} -o {profile} bash -c {shlex.quote(script)}"
             process_ids = [daemon.pid for host in self._cluster.peers for daemon in host.daemons]
             profile.with_suffix(".servers").write_text(json.dumps(process_ids))
+        client.take_peak_mib()
         cpu_before_s, started_at = self._read_cpu_s(client), time.monotonic()
         output = client.run_script(script)
         duration_s, cpu_after_s = time.monotonic() - started_at, self._read_cpu_s(client)
+        peak_mib = client.take_peak_mib()
         client.finish_run()
         if case.verification:
             output = client.run_script(f"({case.verification}) | cksum")
@@ -197,7 +223,7 @@ class CpuBenchmark:
             self._wait_for_reclaim()
         gigabytes = self.source.stat().st_size / 1e9
         cpu_s = (after - before for before, after in zip(cpu_before_s, cpu_after_s, strict=True))
-        return gigabytes / duration_s, *(each / gigabytes for each in cpu_s)
+        return gigabytes / duration_s, *(each / gigabytes for each in cpu_s), peak_mib
 
     def _read_cpu_s(self, client: ClientHost) -> tuple[float, float]:
         """Return the CPU time of the processes of `client`, and that of the servers."""
@@ -234,6 +260,12 @@ def remove_shapers(cluster: Cluster) -> None:
         run_batch("tc", cluster.network.switch_namespace, [command])
 
 
+def limit_links(cluster: Cluster, link_mbit: int) -> None:
+    for hosts, factor in ((cluster.peers, 1), (cluster.infrastructure, CLIENT_LINK_FACTOR)):
+        for host in hosts:
+            cluster.network.set_link_rate(host.endpoint, link_mbit * factor)
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(prog="benchmark-cpu", description=__doc__)
     parser.add_argument("patterns", nargs="*", metavar="CASE", help="a glob; default: all cases")
@@ -245,6 +277,13 @@ def main() -> int:
         help="executable of a client's host; several take turns; default: --binary",
     )
     parser.add_argument("--file-mib", type=int, default=2048)
+    parser.add_argument("--server-count", type=int, default=8)
+    parser.add_argument(
+        "--link-mbit",
+        type=int,
+        default=0,
+        help=f"rate of a server's link; a client has {CLIENT_LINK_FACTOR} times that; 0: unlimited",
+    )
     parser.add_argument("--runs", type=int, default=5)
     parser.add_argument("--profile-dir", type=Path, help="receives a perf profile of each case")
     parser.add_argument("--state-dir", type=Path, default=Path("/dev/shm"))
@@ -257,13 +296,14 @@ def main() -> int:
         Path(each).resolve()
         for each in arguments.client_binary or [adapter.find_program("heronfs")]
     ]
-    spec, dataset = ClusterSpec(SERVER_COUNT, 100_000), (SizeClass(1, 1, 1),)
+    spec, dataset = ClusterSpec(arguments.server_count, 100_000), (SizeClass(1, 1, 1),)
     workload = Workload("cpu", 1, 1, spec, dataset, ReaderSpec(1), WriterSpec(), ())
     directories = arguments.state_dir, arguments.log_dir
     with create_cluster(workload, len(binaries), *directories) as adapter.cluster:
-        remove_shapers(adapter.cluster)
+        if not arguments.link_mbit:
+            remove_shapers(adapter.cluster)
         adapter.start_cluster()
-        benchmark = CpuBenchmark(adapter, binaries, arguments.file_mib)
+        benchmark = CpuBenchmark(adapter, binaries, arguments.file_mib, arguments.link_mbit)
         names = list(benchmark.clients[0].build_cases(benchmark.source))
         for pattern in arguments.patterns or ["*"]:
             selected_names = fnmatch.filter(names, pattern)
