@@ -132,6 +132,15 @@ fn long_cold_read_passes_through_the_cache_without_a_failure() {
 }
 
 #[test]
+fn long_unaligned_range_is_decrypted_as_a_miss_and_as_a_hit() {
+    let (_directory, cluster, content) = start_cluster();
+    let (range, expected) = ([PATH, "--offset=100001", "--length=20000000"], 100_001..20_100_001);
+    assert_eq!(count_hit_bytes(&cluster, &range, &content[expected.clone()]), 0);
+    warm_cache(&cluster);
+    assert_eq!(count_hit_bytes(&cluster, &range, &content[expected]), 306 << 16);
+}
+
+#[test]
 fn single_pass_stays_within_the_size_and_keeps_a_file_that_was_reused() {
     let (_directory, cluster, content) = start_cluster();
     let peer = warm_cache(&cluster);
