@@ -31,7 +31,7 @@ On an idle machine with 32 cores, one run of the benchmark each. Only f326501d e
 | Write through the mount | 0.49 (3.1) | 0.39 (3.5) | 0.49 (4.0) | |
 
 Every read through the peer stays below 2 GB/s there, hit or miss, while a mount without one is faster. So the limit is now between the peer and its client. The candidates are the peer's one task
-for each stream and the client's verification ([below](#what-gained-nothing-and-what-is-left)). That machine was not profiled.
+for each stream and the client's verification ([below](#what-gained-nothing-and-what-is-left)). That machine was not profiled. [local-stream.md](local-stream.md) has the later changes to both.
 
 ## Where the time goes
 

@@ -109,8 +109,10 @@ Letting each stream keep every fourth turn gained nothing beside a job whose hol
 **Claims.** Simulated, 3 readers of a file had 1.04 to 1.19 while a fourth powered off, fell to 5% or 0.1% of its uplink, or stopped reading; without a fault, 1.04 to 1.09.
 Measured once on saturated cores, 6 readers of 1.5 GiB at 10 times all got the right bytes while one's peer was paused for 8 s and another's was killed. Those two took 17.4 and 18.0 s, the others 15.3 to 15.9 s, and the link needs 13.2 s.
 
-**The peer misses the target of 384 MiB.** Its resident memory was 1,076 MiB for one striped stream at 10 times, and 1,647 MiB among those 6 readers (measured). The tables above count only the read-ahead, and the rest are past blocks.
-Keeping those only for known readers or with several jobs would free them for a lone stream. It took the simulated p99 of `rereads` from 1.17 to 1.22 and its p90 from 1.065 to 1.085, and left the p99 of `lone-jobs` at 1.13. It was not kept.
+**The peer missed the target of 384 MiB.** Its resident memory was 1,076 MiB for one striped stream at 10 times, and 1,647 MiB among those 6 readers (measured). The tables above count only the read-ahead, and the rest are past blocks.
+Keeping those only for known readers or with several jobs would free them for a lone stream. It took the simulated p99 of `rereads` from 1.17 to 1.22 and its p90 from 1.065 to 1.085, and left the p99 of `lone-jobs` at 1.13.
+It now keeps them only while another reader subscribes to a blob of which it has blocks, and for 6 s more. A link to another reader is no such evidence, because holders also refer to caches whose read has long ended.
+One striped stream of 2 GiB at 10 times 200 Mbit/s then took 226 MiB instead of 956, at the same rate (measured, 32 holders without disks). The simulated cost above was not measured again.
 
 **A deep read-ahead from 3 holders.** On loopback the estimate of the link's holders can exceed 3 in a cluster of 3, and `cat` of an unstriped file then kept much of its second segment: 270 MB in one CI run, and up to 150 MiB in 90 measured runs.
 The window already has all the loads that 3 holders take, so a stream now reads deep only from more. In 60 runs the peak was 102 MiB. Larger clusters on loopback can still read deep without a gain.
