@@ -17,6 +17,7 @@ from contextlib import AbstractContextManager, ExitStack, contextmanager, suppre
 from functools import partial
 from pathlib import Path
 
+from audit.archive import PLAINTEXT_MARKER
 from audit.clients import open_descriptor
 from audit.cluster import FIRST_GROUP_ID, PEER_PORT, Record, get_peer_ip
 from audit.faults import run_fault, select_targets, wait_for_recovery
@@ -132,7 +133,9 @@ def corrupt_cache(cluster: HostCluster, index: int) -> Iterator[None]:
                 case "truncate":
                     file.truncate()
                 case "substitute":
-                    path.write_bytes(random.choice(paths).read_bytes())
+                    # The marker would remain in the file of a live blob, and count as plaintext.
+                    content = random.choice(paths).read_bytes()
+                    path.write_bytes(content.replace(PLAINTEXT_MARKER, PLAINTEXT_MARKER.upper()))
                 case "remove":
                     path.unlink()
     yield
