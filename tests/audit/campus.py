@@ -19,7 +19,7 @@ MAX_ALWAYS_ON_INDEX_PEER_COUNT = 7
 # Its disks are large enough for several ring positions.
 LARGE_PEER_INDEX = 10
 # Short enough that a run refills the copies of wiped peers.
-ABSENCE_TIMEOUT = "45s"
+ABSENCE_TIMEOUT_S = 45
 
 
 def create_shared_number() -> Any:
@@ -67,7 +67,7 @@ class Campus(HostCluster):
 
     def list_peer_options(self, index: int) -> list[str]:
         options = [*self.peer_options, "--zone", self.get_zone(index)]
-        options += ["--absence-timeout", ABSENCE_TIMEOUT]
+        options += ["--absence-timeout", f"{ABSENCE_TIMEOUT_S}s"]
         if index not in self.previous_indexes:
             options += [f"--storage-dirs={it}" for it in self.list_storage_directories(index)[1:]]
         return options

@@ -22,7 +22,7 @@ from audit.archive import (
     run_archive_reader,
     run_archivist,
 )
-from audit.campus import Campus
+from audit.campus import ABSENCE_TIMEOUT_S, Campus
 from audit.check import load_history
 from audit.clients import append_record, record_read
 from audit.cluster import Record, get_peer_address, wait_until
@@ -362,6 +362,8 @@ def record_campus_history(campus: Campus, seed: int, duration_s: float, has_shut
         with run_clients(campus, seed, clients):
             run.run_faults(duration_s, has_shutdown)
         print(f"{time.monotonic():.0f}: the clients have stopped", flush=True)
+        # A period without changes proves nothing before the refills and the moves have started.
+        time.sleep(ABSENCE_TIMEOUT_S)
         record_final_state(campus)
         run.check_disks()
     run.check_lost_chunks()
