@@ -128,6 +128,22 @@ mod tests {
     use super::*;
     use crate::protocol::read_frame;
 
+    #[test]
+    fn each_record_of_a_file_range_enters_its_slot() {
+        let content = Vec::from_iter((0..2 * RECORD_BYTES + 1000).map(|index| (index % 251) as u8));
+        let file = tempfile::tempfile().unwrap();
+        std::io::Write::write_all(&mut &file, &content).unwrap();
+        let memory = Arc::new(SharedMemory::create(get_slot_offset(SLOT_COUNT)).unwrap().0);
+        let slots = Slots { memory: memory.clone(), indexes: vec![7, 3] };
+        let indexes = slots.write_records(&file, RECORD_BYTES as u64..content.len() as u64);
+        assert_eq!(indexes.unwrap(), [7, 3]);
+        for (slot, expected) in [7, 3].into_iter().zip(content.chunks(RECORD_BYTES).skip(1)) {
+            let mut actual = vec![0; expected.len()];
+            memory.read_bytes(get_slot_offset(slot), &mut actual).unwrap();
+            assert!(actual == expected, "slot {slot} has other bytes");
+        }
+    }
+
     #[tokio::test]
     async fn slot_is_reused_only_after_the_client_has_received_its_block() {
         let (mut server, mut client) = UnixStream::pair().unwrap();
