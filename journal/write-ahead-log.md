@@ -126,7 +126,22 @@ Each run continued from a prefix of the writes, and every listed file and 20 lat
 
 ## Why a random removal cannot reach 8 KiB in a B-tree
 
-The frame is 4 KiB, and the leaf with the name is another 4 KiB unless two removals share it between two checkpoints. So one record alone reaches the limit. These are calculated for a million files, with about 35,000 leaves of names and versions:
+The physical bound is 4 KiB: an acknowledged commit needs one durable page. The rest is a bound of this design, and of any state that is updated in place.
+
+If `k` removals between two checkpoints fall uniformly on `L` leaves, they change `L * (1 - (1 - 1/L)^k)` of them on average, which is at least `k * (1 - k / 2L)`. Here `k` is at most 1,536.
+A leaf has at most 40 records by name or 160 by version, so a million files have at least 25,000 and 6,250 such leaves. A removal then changes at least 0.97 and 0.87 of a page, which with its
+frame is **11.4 KiB**, and tends to 12 in a larger volume. The record by name alone gives 7.9 KiB, before any branch page or retained version.
+
+| part of the measured 17.9 KiB | KiB | what would reduce it |
+|---|---|---|
+| The frame | 4.0 | Nothing. A shorter write still changes a whole page of the kernel's cache and of the disk. Concurrent removals share it. |
+| What a removal in order writes too: the entry, the outcome, the retained version and their queues | 3.2 (measured) | Smaller records. |
+| The two leaves | 7.4 or more (calculated) | Only the options below. |
+| The remainder: branch pages, and the scattered insertion of the retained version by number and by path | 3.3 or less | A ring of twice the size would save up to half, for twice the replay and 8 MiB more on every voter. |
+
+The remainder grows with the volume. Among 50 million files with many retained versions, those two insertions and the lowest branch pages are rarely shared either, which gives about 30 to 40 KiB (calculated).
+
+These options are calculated for a million files, with about 35,000 leaves of names and versions:
 
 | option | KiB | cost |
 |---|---|---|

@@ -2,8 +2,8 @@
 
 Prints one JSON line for each step, and fails if a read fails or returns other bytes.
 
-Only the files of one tree have chunks of their own. The others are copies within the volume, so
-that the chunks fit on one machine. Peers are paused, which like a power cut closes no connection.
+Most files are empty, so that the chunks fit on one machine. Their long names make the index about
+as large as if each had a chunk. Peers are paused, which like a power cut closes no connection.
 """
 
 import argparse
@@ -17,11 +17,13 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-from benchmark_small_files import run_client, write_tree
+from benchmark_small_files import FILES_PER_DIRECTORY, run_client
 from local_cluster import Cluster, pause_processes, start_cluster, wait_until
 
 READER_COUNT = 4
-COPY_CONCURRENCY = 4
+UPLOAD_CONCURRENCY = 4
+CONTENT_INTERVAL = 150
+NAME_LENGTH = 100
 DEPARTURE_INTERVAL_S = 8
 PHASE_S = 30
 # The 9 voters, 2 replacements and the other paused peer.
@@ -122,12 +124,24 @@ def run_shutdown(cluster: Cluster, file_count: int, has_spare_voters: bool) -> N
     time.sleep(PHASE_S)
 
 
-def copy_trees(cluster: Cluster, trees: range) -> None:
-    def copy_tree(tree: int) -> None:
-        run_client(cluster, "cp", "-r", "/data/0", f"/data/{tree}")
+def write_tree(root: Path, file_count: int) -> list[Path]:
+    """Return the paths of the files that are not empty."""
+    paths = [
+        root / str(index // FILES_PER_DIRECTORY) / str(index).zfill(NAME_LENGTH)
+        for index in range(file_count)
+    ]
+    for index, path in enumerate(paths):
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(b"" if index % CONTENT_INTERVAL else random.randbytes(100))
+    return paths[::CONTENT_INTERVAL]
 
-    with ThreadPoolExecutor(COPY_CONCURRENCY) as pool:
-        list(pool.map(copy_tree, trees))
+
+def upload_trees(cluster: Cluster, source: Path, tree_count: int) -> None:
+    def upload_tree(tree: int) -> None:
+        run_client(cluster, "put", "-r", source, f"/data/{tree}")
+
+    with ThreadPoolExecutor(UPLOAD_CONCURRENCY) as pool:
+        list(pool.map(upload_tree, range(tree_count)))
 
 
 def run_night(
@@ -150,21 +164,21 @@ def run_night(
         repeat_operation("writes", 1, write_file),
     ):
         has_spare_voters = not arguments.enroll and arguments.peers >= MIN_PEERS_WITH_SPARES
-        run_shutdown(cluster, tree_count * len(paths), has_spare_voters)
+        run_shutdown(cluster, tree_count * arguments.tree_files, has_spare_voters)
 
 
 def run_steps(cluster: Cluster, source: Path, arguments: argparse.Namespace) -> None:
-    paths, tree_count = write_tree(source, arguments.tree_files, 100), arguments.trees
-    measure_command(cluster, len(paths), "put", "-r", source, "/data/0")
-    copy_trees(cluster, range(1, tree_count))
-    report_index_size(cluster, tree_count * len(paths))
+    paths = write_tree(source, arguments.tree_files)
+    file_count = arguments.trees * arguments.tree_files
+    upload_trees(cluster, source, arguments.trees)
+    report_index_size(cluster, file_count)
     run_night(cluster, source, paths, arguments)
-    report_index_size(cluster, tree_count * len(paths))
+    report_index_size(cluster, file_count)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--peers", type=int, default=30)
+    parser.add_argument("--peers", type=int, default=14)
     parser.add_argument("--tree-files", type=int, default=30_000)
     parser.add_argument("--trees", type=int, default=100)
     parser.add_argument("--enroll", action="store_true", help="half of the peers vote, at most 9")
