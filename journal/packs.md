@@ -70,7 +70,63 @@ Profiled among 24 peers on 4 cores of a saturated host, with 30,000 files. `put 
 | Index | 17% | The commit on 9 voters |
 | Disk | 7% | 6 chunk files |
 
-No function of the product has 1%. So only one message and one disk job for all of a pack's chunks in a batch would save much. That was not built.
+No function of the product has 1%. So only one message and one disk job for all of a pack's chunks in a batch would save much; see [bundles](#bundles).
 
 `fsck` was bound by two serial parts. One voter's thread answered both the listing and the queries for hashes, which now go to the other followers in turn. And each page of the listing waited for the previous one,
-at 14 µs for each file on the voter and 14 µs in the client on that host. The subdirectories of a large tree are now listed 4 at a time; one directory of millions of files is still listed in turn.
+at 14 µs for each file on the voter and 14 µs in the client on that host. The subdirectories of a large tree are now listed 8 at a time; one directory of millions of files is still listed in turn.
+
+## Bundles
+
+| option | verdict |
+|---|---|
+| A call that stores many chunks at each holder | Not built. It would need its own bypasses, spares, tiers and retries, and the writer would send each byte 6 times. |
+| One file and one fsync for a pack on its holder | Not built. Deleted bytes would stay until a compaction, and the scan, the scrub and pulls know one file for each chunk. |
+| **The concatenation of a pack's concurrent chunks as one upload** | The chain is unchanged. A holder splits it, and writes its files in up to 8 jobs with one directory fsync each. |
+
+A single job would run 64 fsyncs in turn, a second at 15 ms each. The simulator has no bundles, because a holder's core still sees one begin and one end for each chunk.
+
+The first rule let a bundle collect files only while the previous one *of its pack* ran. So a pack's first file went alone, and every further bundle costs a round of gossip: 6 holders tell 20 members each.
+Now an incomplete bundle waits while any small upload of the client runs, for at most 20 ms.
+
+Release builds without LTO, on tmpfs and 4 cores of a host with a load average of 130 to 400 on 32. One run each, with 20,000 files among 100 peers and 40,000 among 300. The cost of the idle peers is subtracted.
+
+| `put -r`, for each file | peers | the peers' ms | bytes | TCP segments |
+|---|---|---|---|---|
+| Without bundles, two runs | 100 | 3.67, 3.20 | 12,700 | 34 |
+| The first rule | 100 | 2.86 | 4,800 | |
+| The present rule | 100 | 2.08 | 4,200 | 11 |
+| Without bundles | 300 | 4.37 | 12,900 | 38 |
+| The present rule, and no timers on idle upload connections | 300 | 2.48 | 4,200 | 9 |
+
+Those timers woke both ends of a pack's connections about 500 times (calculated); their gain was not measured alone. 750 peers did not start on those cores.
+
+| files a second among 12 peers, three alternating runs | a client without bundles | with them |
+|---|---|---|
+| 100 bytes, on ext4 | 520, 713, 645 | 1,081, 1,052, 1,198 |
+| 100 bytes, fsyncs of 15 ms | 1,473, 1,415, 1,533 | 2,747, 1,961, 2,567 |
+| 40,000 bytes, fsyncs of 15 ms | 1,088, 812, 1,057 | 1,211, 1,061, 1,213 |
+
+Of the 2.08 ms, the core's thread had about a third, the commit on 9 voters a quarter, and the chunk files and the transfers a seventh each. The core's part is probably gossip: a pack causes at least three rounds
+of 120 messages, for its chunks, for the end of filling and for the digests. Less would need larger packs, or a change to the timing on which the counts settle.
+
+## `fsck`, again
+
+Listing subdirectories by path hid those that were renamed meanwhile, and the command still succeeded. They are now listed by node.
+
+On 4 shared cores `fsck` is bound by CPU time, so what held it at 60,000 files a second on 32 idle ones was not observed. No thread or connection took over 5 µs for a file, and the client 27 to 36 µs on all its threads.
+So the windows were doubled, to 8 listings and 16 batches, and the cost was reduced in two ways. Four listings had been interleaved file by file, which spread a pack over more batches, each with its own lookup and 6 calls.
+And a holder looked up a chunk's path three times, where it now does once. Together the peers' cost fell from 0.16 to 0.12 ms among 100 peers, and from 0.21 to 0.16 among 300.
+
+## A peer's memory
+
+A peer keeps records of the segments within 12 peers on each side, so among 24 peers it sees as many as in a large ring with the same share. `put -r` stored 300,000 files of 100 bytes there. A client of 0.2.0, which does not pack,
+then stored 14,000 more, which stand for the segments of 600 TB. One run, without LTO, whose larger code is part of the first row.
+
+| the 15 peers that are no voters | chunks, median | resident MiB: median | largest | anonymous MiB, median |
+|---|---|---|---|---|
+| Empty | 0 | 26 | 27 | 3 |
+| 100,000 packed files | 25,900 | 30 | 33 | 8 |
+| 300,000 | 76,200 | 38 | 41 | 15 |
+| And 14,000 other segments | 79,900 | 47 | 49 | 23 |
+
+A full `fsck` added nothing. The 9 voters had 85 to 90 MiB, with a peak of 104; 32 of those are the cache of the index.

@@ -132,3 +132,14 @@ Found by reading, and left as it is:
 
 A later review of the rule for learners that are short of space found one more fault, which was older than that rule. An invitation blocks the next one for 0.5 s and is repeated
 after 3 s, so six better peers that did not answer kept a seventh from ever being invited. Peers whose invitations have expired now come last, the earliest first.
+
+## A repetition on saturated cores
+
+`measure_voter_replacement` with a million files and the write-ahead log, on 4 cores of a host with a load average of about 240 on 32. One run; no request failed.
+
+| scenario | result |
+|---|---|
+| A follower is lost; cold reads | Replaced in 15.9 s with 419 MB of traffic, without an election. |
+| Five voters leave 8 s apart | The slowest request took 0.29 s. |
+| A voter misses 100,000 changes | 15 MB of log in 12.8 s. |
+| 30 Mbit/s | One Raft snapshot, but the learner had not caught up at the limit of 400 s. The writer reached only 4,900 of its 6,000 writes/s, so the learner probably lacked the CPU time to apply faster than the voters. |

@@ -40,7 +40,7 @@ Measured with release builds, on tmpfs and 3 cores of a guest with a load averag
 The outcome of each request is stored under its nonce, so a random nonce changed a page of its own in every checkpoint. A nonce now starts with the index's sequence number.
 
 **Random removals miss the target.** A file has a record by its name and one by its version. Among a million files, a checkpoint rarely has two removals in one leaf, so two pages and the frame
-give at least 12 KiB. The rest is probably branch pages. Less would need a log-structured state, or checkpoints that are about a hundred times as far apart.
+give [at least 11.4 KiB](#why-a-random-removal-cannot-reach-8-kib-in-a-b-tree). The rest is probably branch pages. Less would need a log-structured state, or checkpoints that are about a hundred times as far apart.
 
 | median warm write, 9 voters, three alternating runs | ms |
 |---|---|
