@@ -110,3 +110,12 @@ The simulator does not reproduce the tail of 1.84 either. It has neither a mount
 Two changes remain. The disk of another host's cache costs twice a holder's on a fast link, which was not measured alone. And while several streams fill a fast link, each one's loads are assigned once in
 a holder's time for up to 4 blocks, because rating the skipped chunks took most of the scheduler's CPU time. For a lone stream that interval took `crowd` from 1.20, 1.30, 1.35 to 1.25, 1.35, 1.40, so it has none.
 With 4 jobs it took the p99 of `faculty` from 1.029 to 1.037, and cut the scheduler's CPU time by about a third.
+
+### What remains
+
+Measured once each with both fixes, on 4 cores of a machine with a load average of 300 to 800, so none of these figures is reliable.
+
+- **A scaled `fast_weekend`** (80 peers at 40 Mbit/s, chunks of 1 MiB): 17 of 20 reads above 0.3 had 1.00 to 1.29. The other three had 1.43 to 1.69, on all three hosts within the same 10 s, and two of them waited for disks.
+  A stall of the machine is the guess. A peer's first read loses about 1 s with a full request window while it discovers its link.
+- **A scaled `disks` through the mount** (10 readers among 20 peers): p50 1.06 and 1.07, p90 1.13 and 1.17, slowest 1.69 and 1.28; release 0.2.0 had 1.01, 1.19 and 1.27. The 1.69 waited 2.6 s for a late block,
+  in a read that began 2 s after a peer had powered off, and was not reproduced. In the traces of two other slow reads, the disks had queues of 0.5 to 2 s, and one read's last two chunks came from a single contended holder.

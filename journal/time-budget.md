@@ -112,7 +112,7 @@ saturated for a third to a half of the time, both for other readers. The third h
 ## What stands in the way
 
 1. **A reader's CPU time.** The peer takes two thirds of one of these cores for 60 MB/s received and 35 MB/s sent, with the kernel's share of the emulated link. That is why a slow VM falls behind, and [why one stream stays under 2 GB/s](cpu-roofline.md).
-2. **Readers serve each other while the holders are over 80% idle.** That costs their uplinks, disks and CPU time, and probably the lone jobs' tail. Next: take from another reader only what the holders cannot supply.
+2. **Readers serve each other while the holders are over 80% idle.** That costs their uplinks, disks and CPU time, and probably the lone jobs' tail. Taking from another reader only what the holders cannot supply [gained nothing](popular-files.md#holders-before-readers-built-twice-not-kept), and [evicted pages](fast-read-paths.md#evicted-pages) are a likelier cause of the tail.
 3. **Concurrent ingest.** A file's slowest chain sets its pace, and always-on holders are no longer exchanged freely.
 4. **Real rates.** Nothing here shows a read of 2 s, in which one timeout costs half of the time.
 
