@@ -27,7 +27,7 @@ So the bytes hardly matter. A block costs 2.3 returns from `epoll_wait`, one for
 | option | result |
 |---|---|
 | **The thread that produces a request writes it** | Chosen. Waking the connection's task also woke a second worker. For 6,144 blocks, the fetch workers' `futex` calls fell from 12,700 to 6,800, and their context switches from 54,000 to 45,000 for each GB. |
-| **Loads are assigned at an interval while a fast link's window is full** | The scheduler's time fell by a third, relative to that of BLAKE3 in the same profile. Each tick, bitmap and buffer message had rated the holders of every chunk without a load. |
+| **Loads are assigned at an interval while a fast link's window is full** | The scheduler's time fell by a third, relative to that of BLAKE3 in the same profile. Each tick, bitmap and buffer message had rated the holders of every chunk without a load. That was with an interval of 4 blocks; it now has one for each other stream ([popular-files.md](popular-files.md)). |
 | The same interval for the ticks | No further gain was measurable. Not kept. |
 | One worker, instead of the first row | 31,000 context switches, and 10% to 25% less time. Not kept: a fast link needs several, and one thread on a VM that loses half of its time is near its limit. |
 | That worker sleeps for 1 or 2 ms before it parks | 8,000 to 16,000 context switches, but only about 8% less time again, which is within the noise. It adds to the delay that controls the window. |
