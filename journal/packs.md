@@ -113,7 +113,7 @@ of 120 messages, for its chunks, for the end of filling and for the digests. Les
 
 Listing subdirectories by path hid those that were renamed meanwhile, and the command still succeeded. They are now listed by node.
 
-On 4 shared cores `fsck` is bound by CPU time, so what held it at 60,000 files a second on 32 idle ones was not observed. No thread or connection took over 5 µs for a file, and the client 27 to 36 µs on all its threads.
+On 4 shared cores `fsck` is bound by CPU time, so what held it at 60,000 files a second on 32 idle ones was not observed. Decoding the listing took 5 µs for a file on one connection, all voters together 8 to 13 µs, and the client 27 to 36 µs on all its threads.
 So the windows were doubled, to 8 listings and 16 batches, and the cost was reduced in two ways. Four listings had been interleaved file by file, which spread a pack over more batches, each with its own lookup and 6 calls.
 And a holder looked up a chunk's path three times, where it now does once. Together the peers' cost fell from 0.16 to 0.12 ms among 100 peers, and from 0.21 to 0.16 among 300.
 

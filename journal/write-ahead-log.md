@@ -139,7 +139,7 @@ frame is **11.4 KiB**, and tends to 12 in a larger volume. The record by name al
 | The two leaves | 7.4 or more (calculated) | Only the options below. |
 | The remainder: branch pages, and the scattered insertion of the retained version by number and by path | 3.3 or less | A ring of twice the size would save up to half, for twice the replay and 8 MiB more on every voter. |
 
-The remainder grows with the volume. Among 50 million files with many retained versions, those two insertions and the lowest branch pages are rarely shared either, which gives about 30 to 40 KiB (calculated).
+A later run gave 6.9 KiB in order and 18.8 at random. The remainder grows with the volume. Among 50 million files with many retained versions, those two insertions and the lowest branch pages are rarely shared either, which gives about 30 to 40 KiB (calculated).
 
 These options are calculated for a million files, with about 35,000 leaves of names and versions:
 
