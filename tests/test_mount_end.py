@@ -8,7 +8,6 @@ import os
 import platform
 import signal
 import subprocess
-import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
@@ -16,7 +15,7 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import TIMEOUT_S, pause_processes, wait_until
+from local_cluster import BINARY, TIMEOUT_S, pause_processes, wait_until
 from mount_helpers import (
     LEASE_BOUND_S,
     MIB,
@@ -103,17 +102,17 @@ def test_lazy_unmount_commits_a_mapping_that_outlasts_its_descriptor(daemon, dir
 
 
 @needs_root
-def test_lazy_unmount_commits_the_truncation_of_a_long_job(daemon, directory, tmp_path):
-    directory.write_remote("file", b"saved")
-    with open(directory / "file", "wb"):
-        # The daemon does not search so many younger threads for a duplicate of the descriptor.
-        for _ in range(1100):
-            thread = threading.Thread()
-            thread.start()
-            thread.join()
-        assert ctypes.CDLL(None).umount2(bytes(tmp_path / "mount"), MNT_DETACH) == 0
-    daemon.wait(TIMEOUT_S)
-    assert directory.read_remote("file") == b""
+def test_lazy_unmount_commits_the_truncation_of_a_hidden_job(cluster, prefix, tmp_path):
+    cluster.run("put", "-", f"/data/{prefix}", input=b"saved")
+    # The daemon cannot search for a duplicate of the descriptor, so the `close` commits nothing.
+    argv = ["unshare", "--pid", "--fork", "--kill-child", BINARY, "mount", tmp_path]
+    with subprocess.Popen(argv, env=cluster.environment) as daemon, ExitStack() as stack:
+        stack.callback(daemon.kill)
+        wait_until(tmp_path.is_mount, "the mount")
+        with open(tmp_path / "data" / prefix, "wb"):
+            assert ctypes.CDLL(None).umount2(bytes(tmp_path), MNT_DETACH) == 0
+        daemon.wait(TIMEOUT_S)
+    assert cluster.run("cat", f"/data/{prefix}").stdout == b""
 
 
 @pytest.mark.parametrize("call", ["rename", "unlock", "unlock after a rename of the lock"])

@@ -12,5 +12,5 @@
   recovery directory, and a truncation that its `close` has not committed has no effect. Both are logged. From reading, an abort through
   `/sys/fs/fuse` of a mount that is already detached still passes for an unmount if its last job ends within 1 s.
 - **Tests:** `test_forced_unmount_commits_no_open_file`, `test_forced_unmount_commits_no_file_that_is_closed_just_afterwards`,
-  `test_lazy_unmount_commits_a_mapping_that_outlasts_its_descriptor`, and `test_lazy_unmount_commits_the_truncation_of_a_long_job`, which fails without
+  `test_lazy_unmount_commits_a_mapping_that_outlasts_its_descriptor`, and `test_lazy_unmount_commits_the_truncation_of_a_hidden_job`, which fails without
   the fix only if the release is lost.

@@ -6,4 +6,4 @@
   and the unmount dropped the release.
 - **Fix:** After a lazy unmount, such a truncation is committed.
 - **Cost:** See that fix.
-- **Test:** `test_lazy_unmount_commits_the_truncation_of_a_long_job`, which fails without the fix only if the release is lost.
+- **Test:** `test_lazy_unmount_commits_the_truncation_of_a_hidden_job`, which fails without the fix only if the release is lost.

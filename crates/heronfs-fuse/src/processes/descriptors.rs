@@ -3,14 +3,21 @@
 use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use rustix::fs::{AtFlags, CWD, OFlags, StatxFlags, statx};
+use tokio::task::spawn_blocking;
 
-use super::{MAX_SEARCH_STEPS, ProcessTable, parse_field, read_text};
+use super::{ProcessTable, parse_field, read_text};
 
 /// `/proc` can block on a process that is in `execve` and waits for the very flush that searches.
-const SEARCH_TIMEOUT: Duration = Duration::from_millis(500);
+const READ_TIMEOUT: Duration = Duration::from_millis(500);
+/// A duplicate can move to a new child or number during a pass over the processes or the descriptors.
+/// One that escapes this many passes is missed, which only commits a truncation early.
+const MAX_PASS_COUNT: usize = 4;
 
 /// The origin of a descriptor. Only its opener and younger processes can have inherited it.
 #[derive(Clone, Copy, Debug, Default)]
@@ -62,64 +69,99 @@ impl ProcessTable {
         closer_id: u32,
         inode_number: u64,
     ) -> Option<bool> {
-        let remaining_steps = MAX_SEARCH_STEPS;
-        let mut search = DescriptorSearch { processes: self, inode_number, remaining_steps };
-        let task = tokio::task::spawn_blocking(move || search.search_processes(opener, closer_id));
-        tokio::time::timeout(SEARCH_TIMEOUT, task).await.ok()?.ok()?
+        let read_count = Arc::<AtomicU64>::default();
+        let search =
+            DescriptorSearch { processes: self, inode_number, read_count: read_count.clone() };
+        let mut task = spawn_blocking(move || search.search_processes(opener, closer_id));
+        loop {
+            let previous_count = read_count.load(Relaxed);
+            match tokio::time::timeout(READ_TIMEOUT, &mut task).await {
+                Ok(result) => return result.ok()?,
+                Err(_) if read_count.load(Relaxed) == previous_count => return None,
+                Err(_) => {}
+            }
+        }
     }
+}
+
+/// Returns whether `id` was allocated after `first` and up to `last`. IDs wrap around.
+fn is_allocated_between(id: u32, first: u32, last: u32) -> bool {
+    id != first && id.wrapping_sub(first) <= last.wrapping_sub(first)
 }
 
 struct DescriptorSearch {
     processes: ProcessTable,
     inode_number: u64,
-    remaining_steps: usize,
+    read_count: Arc<AtomicU64>,
 }
 
 impl DescriptorSearch {
-    fn search_processes(&mut self, opener: Opener, closer_id: u32) -> Option<bool> {
+    fn search_processes(&self, opener: Opener, closer_id: u32) -> Option<bool> {
         if self.search_process(closer_id)?
             || (opener.thread_id != closer_id && self.search_process(opener.thread_id)?)
         {
             return Some(true);
         }
-        // If the IDs have wrapped around, this ends at `MAX_SEARCH_STEPS`.
-        let mut process_id = opener.last_process_id?;
-        while process_id != self.processes.find_last_process_id()? {
-            process_id += 1;
-            let own_thread = self.processes.root?.join(format!("self/task/{process_id}"));
-            if !own_thread.exists() && self.search_process(process_id)? {
-                return Some(true);
+        let mut first_id = opener.last_process_id?;
+        for _ in 0..MAX_PASS_COUNT {
+            let last_id = self.processes.find_last_process_id()?;
+            if last_id == first_id {
+                break;
+            }
+            let ids = self.processes.iter_process_ids();
+            for id in ids.filter(|&id| is_allocated_between(id, first_id, last_id)) {
+                match self.search_process(id) {
+                    Some(false) => {}
+                    // Other users start processes too, whose descriptors are hidden.
+                    None if !self.is_descendant(id, [opener.thread_id, closer_id]) => {}
+                    result => return result,
+                }
+            }
+            first_id = last_id;
+        }
+        Some(false)
+    }
+
+    /// Returns whether `process_id` is known to descend from the process of one of `thread_ids`.
+    fn is_descendant(&self, process_id: u32, thread_ids: [u32; 2]) -> bool {
+        let ancestor_ids = thread_ids.map(|id| self.processes.find_process_id(id));
+        let ancestry = self.processes.list_ancestry(process_id).unwrap_or_default();
+        ancestry.into_iter().any(|id| ancestor_ids.contains(&Some(id)))
+    }
+
+    /// This reads `fdinfo`, which unlike `fd` causes no request to the mount.
+    fn search_process(&self, process_id: u32) -> Option<bool> {
+        for _ in 0..MAX_PASS_COUNT {
+            self.read_count.fetch_add(1, Relaxed);
+            let descriptors = match fs::read_dir(self.processes.build_path(process_id, "fdinfo")?) {
+                Ok(descriptors) => descriptors,
+                Err(error) => return (error.kind() == ErrorKind::NotFound).then_some(false),
+            };
+            let mut is_complete = true;
+            for descriptor in descriptors {
+                self.read_count.fetch_add(1, Relaxed);
+                match descriptor.and_then(|item| fs::read(item.path())) {
+                    // The process may have moved it to a number that the listing has passed.
+                    Err(error) if error.kind() == ErrorKind::NotFound => is_complete = false,
+                    result => {
+                        if self.is_duplicate(&String::from_utf8_lossy(&result.ok()?))? {
+                            return Some(true);
+                        }
+                    }
+                }
+            }
+            if is_complete {
+                break;
             }
         }
         Some(false)
     }
 
-    /// This reads `fdinfo`, which unlike `fd` causes no request to the mount.
-    fn search_process(&mut self, process_id: u32) -> Option<bool> {
-        'listing: loop {
-            self.remaining_steps = self.remaining_steps.checked_sub(1)?;
-            let descriptors = match fs::read_dir(self.processes.build_path(process_id, "fdinfo")?) {
-                Ok(descriptors) => descriptors,
-                Err(error) => return (error.kind() == ErrorKind::NotFound).then_some(false),
-            };
-            for descriptor in descriptors {
-                self.remaining_steps = self.remaining_steps.checked_sub(1)?;
-                let description = match descriptor.and_then(|item| fs::read(item.path())) {
-                    // The process may have moved it to a number that the listing has passed.
-                    Err(error) if error.kind() == ErrorKind::NotFound => continue 'listing,
-                    result => result.ok()?,
-                };
-                let description = String::from_utf8_lossy(&description);
-                let flags =
-                    OFlags::from_bits_retain(parse_field(&description, "flags:", 8)? as u32);
-                if parse_field(&description, "ino:", 10)? == self.inode_number
-                    && flags.intersects(OFlags::WRONLY | OFlags::RDWR)
-                {
-                    return Some(true);
-                }
-            }
-            return Some(false);
-        }
+    /// `description` is the content of a file in `fdinfo`.
+    fn is_duplicate(&self, description: &str) -> Option<bool> {
+        let flags = OFlags::from_bits_retain(parse_field(description, "flags:", 8)? as u32);
+        let is_writable = flags.intersects(OFlags::WRONLY | OFlags::RDWR);
+        Some(parse_field(description, "ino:", 10)? == self.inode_number && is_writable)
     }
 }
 
@@ -133,16 +175,23 @@ mod tests {
     fn only_writable_descriptors_of_the_inode_are_found() {
         let (writer, path) = tempfile::NamedTempFile::new().unwrap().into_parts();
         let (processes, inode_number) = (ProcessTable::new(), writer.metadata().unwrap().ino());
-        let search_own_process = |remaining_steps| {
-            DescriptorSearch { processes, inode_number, remaining_steps }
-                .search_process(std::process::id())
-        };
+        let search = DescriptorSearch { processes, inode_number, read_count: Arc::default() };
         let _reader = fs::File::open(&path).unwrap();
         let duplicate = writer.try_clone().unwrap();
         drop(writer);
-        assert_eq!(search_own_process(usize::MAX), Some(true));
+        assert_eq!(search.search_process(std::process::id()), Some(true));
         drop(duplicate);
-        assert_eq!(search_own_process(usize::MAX), Some(false));
-        assert_eq!(search_own_process(2), None);
+        assert_eq!(search.search_process(std::process::id()), Some(false));
+    }
+
+    #[test]
+    fn younger_ids_wrap_around() {
+        let list_ids = |first, last| {
+            Vec::from_iter((1..7).filter(|&id| is_allocated_between(id, first, last)))
+        };
+        assert_eq!(
+            [list_ids(2, 4), list_ids(5, 2), list_ids(3, 3)],
+            [&[3, 4][..], &[1, 2, 6], &[]]
+        );
     }
 }

@@ -15,8 +15,8 @@ use rustix::thread::CapabilitySet;
 pub(crate) use self::descriptors::Opener;
 pub(crate) use self::threads::{OwnThread, ThreadProgress};
 
-/// A search reads at most this many directories and files.
-const MAX_SEARCH_STEPS: usize = 1024;
+/// A longer chain of ancestors is unknown.
+const MAX_ANCESTOR_COUNT: usize = 1024;
 
 /// The interface to `/proc`.
 #[derive(Clone, Copy)]
@@ -102,7 +102,7 @@ impl ProcessTable {
         let is_live = find_field(&status, "VmSize:").is_some()
             && !self.has_pending_signal(thread_id, &[Signal::KILL]);
         let mut process_ids = Vec::new();
-        while is_live && process_ids.len() < MAX_SEARCH_STEPS {
+        while is_live && process_ids.len() < MAX_ANCESTOR_COUNT {
             process_ids.push(parse_field(&status, "Tgid:", 10)? as u32);
             match parse_field(&status, "PPid:", 10)? {
                 0 => return Some(process_ids),
