@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::Errno;
-use heronfs_client::{Entry, Name, NodeId, VersionId};
+use heronfs_client::{Entry, Name, NodeId, RemotePath, VersionId};
 use heronfs_proto::index::UnixTime;
 use heronfs_proto::{BootTime, RingKey};
 
@@ -16,7 +16,7 @@ use crate::errno::Result;
 use crate::inode::{Inode, OutputSink};
 use crate::inode_state::{Creation, InodeState, build_placeholder};
 
-/// The inode of the mount point, which is not in the table.
+/// The inode of the mount point. It is in the table only if a directory is mounted, and not all volumes.
 pub(crate) const ROOT_INODE: u64 = 1;
 /// Set in every other inode number, so that it differs from those of local file systems.
 const INODE_MARKER: u64 = 1 << 62;
@@ -177,6 +177,16 @@ impl InodeTable {
         self.set_node_record(volume, &entry, inode_number);
         let state = InodeState::new(BootTime::now(), entry, validated_at, None);
         Inode::new(inode_number, volume.clone(), state, self.output_sink.clone())
+    }
+
+    /// Makes the directory `entry` at `path` the inode of the mount point, which is never forgotten.
+    pub(crate) fn insert_root(&mut self, path: &RemotePath, entry: Entry, validated_at: BootTime) {
+        self.set_node_record(&path.volume, &entry, ROOT_INODE);
+        let state = InodeState::new(BootTime::now(), entry, validated_at, None);
+        let inode = Inode::new(ROOT_INODE, path.volume.clone(), state, self.output_sink.clone());
+        // With this name, `describe_path` returns remote paths.
+        let location = Location { parent: 0, name: path.to_string().split_off(1) };
+        self.count_lookup(inode, &location).lookup_count = u64::MAX / 2;
     }
 
     /// Creates an inode for a file that has no node yet.
@@ -353,7 +363,7 @@ impl InodeTable {
         }
     }
 
-    /// Returns the last known path of the inode `number`, for messages.
+    /// Returns the last known remote path of the inode `number`.
     pub(crate) fn describe_path(&self, number: u64) -> String {
         self.iter_ancestors(number)
             .fold(String::new(), |path, record| format!("/{}{path}", record.location.name))

@@ -1,6 +1,7 @@
 //! The FUSE mount of heronfs.
 //!
-//! Volumes are the top-level directories. An inode is one version of a node of the index, overlaid
+//! Volumes are the top-level directories, unless one [`Subdirectory`] is mounted.
+//! An inode is one version of a node of the index, overlaid
 //! with a draft that all its descriptors share and that `close` and `fsync` commit.
 //! docs/architecture/mount.md describes the model.
 
@@ -40,7 +41,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use fuser::{Config, InitFlags, KernelConfig, MountOption, Session, SessionACL};
-use heronfs_client::Client;
+use heronfs_client::{Client, Entry, RemotePath};
+use heronfs_proto::BootTime;
+use heronfs_proto::index::IndexError;
 use tokio::sync::oneshot;
 
 use crate::busy_poll::BusyPoller;
@@ -65,9 +68,32 @@ const MAX_BACKGROUND_REQUESTS: u16 = u16::MAX;
 /// With this many of them, the kernel starts no optional read-ahead or writeback.
 const CONGESTION_THRESHOLD: u16 = 48;
 
+/// The directory that a mount shows instead of all volumes. The mount follows it if it is moved.
+#[derive(Clone, Debug)]
+pub struct Subdirectory {
+    path: RemotePath,
+    entry: Entry,
+    requested_at: BootTime,
+}
+
+impl Subdirectory {
+    /// Asks the index for the directory at `path`.
+    pub async fn look_up(client: &Client, path: RemotePath) -> heronfs_client::Result<Self> {
+        let requested_at = BootTime::now();
+        match client.stat(&path).await? {
+            entry if entry.is_directory() => Ok(Self { path, entry, requested_at }),
+            _ => Err(IndexError::NotADirectory(path.to_string()).into()),
+        }
+    }
+}
+
 /// The settings of a mount.
 #[derive(Clone, Debug)]
 pub struct MountOptions {
+    /// The source in the kernel's table of mounts.
+    pub source_name: String,
+    /// `None` shows all volumes.
+    pub subdirectory: Option<Subdirectory>,
     /// The directory for the files that hold uncommitted writes, and for the recovery
     /// directory.
     pub spool_directory: PathBuf,
@@ -100,7 +126,13 @@ pub async fn serve_mount(
     let spool_directory =
         SpoolDirectory::open(&options.spool_directory, spool_limit_bytes, owner, &absolute_path)?;
     client.enable_directory_leases();
-    let file_system = FileSystem::new(client, absolute_path.clone(), spool_directory, watchdog);
+    let file_system = FileSystem::new(
+        client,
+        absolute_path.clone(),
+        options.subdirectory.clone(),
+        spool_directory,
+        watchdog,
+    );
     let poller = Arc::new(BusyPoller::default());
     let dispatcher = Dispatcher::new(file_system.clone(), poller.clone());
     let mut session = Session::new(dispatcher, mount_point, &build_session_config(&options))?;
@@ -158,7 +190,7 @@ pub async fn serve_mount(
 fn build_session_config(options: &MountOptions) -> Config {
     let mut config = Config::default();
     config.mount_options = vec![
-        MountOption::FSName("heronfs".to_owned()),
+        MountOption::FSName(options.source_name.clone()),
         MountOption::Subtype("heronfs".to_owned()),
         MountOption::NoAtime,
         MountOption::NoDev,

@@ -48,6 +48,16 @@ pub struct CommandFailure {
     pub exit_code: i32,
 }
 
+/// The daemon of `--background` has failed to start.
+#[derive(Debug, thiserror::Error)]
+#[error("{cause}")]
+pub struct DaemonFailure {
+    /// The line that the daemon has reported.
+    pub cause: String,
+    /// The daemon's exit code.
+    pub exit_code: i32,
+}
+
 /// An entry of an earlier tree cannot be restored. The fields are its path and the cause.
 #[derive(Debug, Serialize, Deserialize, thiserror::Error)]
 pub enum RestoreError {
@@ -84,13 +94,18 @@ pub fn exit_with_result(result: anyhow::Result<()>) -> ! {
 
 /// Prints `error` and its causes as one line.
 pub fn print_error(error: &anyhow::Error) {
+    print_message(describe_error(error));
+}
+
+/// Returns `error` and its causes as one line.
+pub fn describe_error(error: &anyhow::Error) -> String {
     let mut line = error.to_string();
     for cause in error.chain().skip(1).map(ToString::to_string) {
         if !line.contains(&cause) {
             line = format!("{line}: {cause}");
         }
     }
-    print_message(escape_text(&line));
+    escape_text(&line).into_owned()
 }
 
 fn get_exit_code(error: &anyhow::Error) -> i32 {
@@ -103,6 +118,8 @@ fn get_exit_code(error: &anyhow::Error) -> i32 {
     } else if let Some(Interrupted { signal_number }) = error.downcast_ref() {
         SIGNAL_EXIT_CODE_BASE + signal_number
     } else if let Some(CommandFailure { exit_code, .. }) = error.downcast_ref() {
+        *exit_code
+    } else if let Some(DaemonFailure { exit_code, .. }) = error.downcast_ref() {
         *exit_code
     } else if let Some(error) = error.downcast_ref() {
         match error {

@@ -1,5 +1,6 @@
 //! The `heronfs` binary: argument parsing and output.
 
+mod background;
 mod commands;
 mod context;
 mod exit;

@@ -26,14 +26,19 @@ pub fn register_service(contact: Contact) {
         return;
     }
     let status = format!("peer {} at {}", contact.peer_id, contact.address);
-    if let Err(error) = sd_notify::notify(&[NotifyState::Ready, NotifyState::Status(&status)]) {
-        tracing::warn!(%error, "cannot notify systemd");
-    }
+    notify_ready(&status);
     thread::spawn(|| {
         if let Err(error) = run_inhibitor() {
             tracing::info!(%error, "logind does not delay a shutdown; the peer leaves on SIGTERM");
         }
     });
+}
+
+/// If systemd started this process, reports that it is ready.
+pub fn notify_ready(status: &str) {
+    if let Err(error) = sd_notify::notify(&[NotifyState::Ready, NotifyState::Status(status)]) {
+        tracing::warn!(%error, "cannot notify systemd");
+    }
 }
 
 fn run_inhibitor() -> anyhow::Result<()> {

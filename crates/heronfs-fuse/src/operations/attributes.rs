@@ -38,7 +38,7 @@ impl FileSystem {
         handle_id: Option<u64>,
         thread_id: u32,
     ) -> Result<InodeAttributes> {
-        if inode_number == ROOT_INODE {
+        if self.is_volume_list(inode_number) {
             let (attributes, timeout) = (self.build_root_attributes(), Duration::ZERO);
             return Ok(InodeAttributes { attributes, timeout, name_timeout: timeout });
         }
@@ -84,7 +84,7 @@ impl FileSystem {
     ) -> Result<()> {
         let thread_id = caller.thread_id;
         self.finish_lookups(thread_id);
-        if inode_number == ROOT_INODE {
+        if self.is_volume_list(inode_number) {
             return if mask.contains(AccessFlags::W_OK) { Err(Errno::EACCES) } else { Ok(()) };
         }
         let inode = self.get_inode(inode_number)?;
@@ -116,7 +116,7 @@ impl FileSystem {
 
     /// The kernel caches the name of a volume, which may have been deleted since.
     pub(super) fn is_volume(&self, inode_number: u64) -> bool {
-        self.lock_inodes().get_location(inode_number).is_ok_and(|it| it.parent == ROOT_INODE)
+        self.lock_inodes().get_location(inode_number).is_ok_and(|it| self.is_volume_list(it.parent))
     }
 
     /// The attributes of a directory change with its children, so the index is asked.
@@ -140,7 +140,7 @@ impl FileSystem {
         changes: SetAttr,
         thread_id: u32,
     ) -> Result<InodeAttributes> {
-        if inode_number == ROOT_INODE {
+        if self.is_volume_list(inode_number) {
             return Err(Errno::EPERM);
         }
         let inode = self.get_inode(inode_number)?;

@@ -119,11 +119,12 @@ impl FileSystem {
         let start_key =
             if let Some(Position::Key(key)) = &start { Some(key.clone()) } else { None };
         let (parent_number, remote_items) = match inode_number {
-            ROOT_INODE => (ROOT_INODE, self.list_volumes()),
+            _ if self.is_volume_list(inode_number) => (ROOT_INODE, self.list_volumes()),
             _ => {
                 let path = self.get_inode(inode_number)?.get_path();
                 let parent_number = self.lock_inodes().get_location(inode_number)?.parent;
-                (parent_number, self.list_children(path, start_key))
+                // The mount point has no parent here.
+                (parent_number.max(ROOT_INODE), self.list_children(path, start_key))
             }
         };
         let links = [(".", inode_number), ("..", parent_number)].map(|(name, inode_number)| Item {

@@ -180,6 +180,10 @@ impl FileSystem {
         if entry.is_directory() {
             let mut inodes = self.lock_inodes();
             if let Some(inode) = inodes.find_by_node(&path.volume, &entry) {
+                // The mounted directory is reached from a working directory that has been moved above it.
+                if inode.number == ROOT_INODE {
+                    return Err(Errno::ELOOP);
+                }
                 if lookup.preceding_number.take_if(|number| *number == inode.number).is_some() {
                     inodes.remove_name(inode.number);
                     return Err(Errno::ESTALE);
@@ -209,7 +213,7 @@ impl FileSystem {
             && self.expects_read.swap(false, Ordering::Relaxed);
         // Only a short range is fetched without a delay.
         let range = 0..if expects_read { PREFETCH_BYTES } else { u64::MAX };
-        let is_volume = lookup.location.parent == ROOT_INODE;
+        let is_volume = self.is_volume_list(lookup.location.parent);
         let repeating_client = (lookup.follows_timeout)
             .then(|| self.client.with_timeout(REPEAT_TIMEOUT.min(self.client.timeout() / 2)));
         let client = repeating_client.as_ref().unwrap_or(&self.client);
@@ -306,7 +310,7 @@ impl FileSystem {
         location: &Location,
     ) -> InodeAttributes {
         let name_timeout =
-            if location.parent == ROOT_INODE { VOLUME_NAME_TIMEOUT } else { Duration::ZERO };
+            if self.is_volume_list(location.parent) { VOLUME_NAME_TIMEOUT } else { Duration::ZERO };
         let record = inodes.count_lookup(inode, location);
         InodeAttributes { name_timeout, ..self.build_attributes(&record.inode) }
     }

@@ -39,6 +39,7 @@ use heronfs_proto::BootTime;
 use parking_lot::{Mutex, MutexGuard};
 use tokio_util::task::TaskTracker;
 
+use crate::Subdirectory;
 use crate::credentials::{Credentials, EntryOwner};
 use crate::errno::{Result, translate_error};
 use crate::inode::{Inode, OuterMutex, OutputSink};
@@ -64,6 +65,8 @@ pub(crate) struct FileSystem {
     client: Client,
     pub processes: ProcessTable,
     mount_point: PathBuf,
+    /// If not, the mount point is a directory of one volume.
+    has_all_volumes: bool,
     spool_directory: Arc<SpoolDirectory>,
     queue: CommitQueue,
     queue_tasks: queueing::QueueTasks,
@@ -115,10 +118,11 @@ impl FileSystem {
     pub(crate) fn new(
         client: Client,
         mount_point: PathBuf,
+        subdirectory: Option<Subdirectory>,
         spool_directory: Arc<SpoolDirectory>,
         watchdog: Watchdog,
     ) -> Arc<Self> {
-        Arc::new_cyclic(|weak_self| Self {
+        let file_system = Arc::new_cyclic(|weak_self| Self {
             weak_self: weak_self.clone(),
             queue: CommitQueue::new(client.clone(), spool_directory.clone()),
             queue_tasks: Default::default(),
@@ -126,6 +130,7 @@ impl FileSystem {
             unreported_failures: Default::default(),
             client,
             mount_point,
+            has_all_volumes: subdirectory.is_none(),
             spool_directory,
             watchdog,
             session_threads: SessionThreads::default(),
@@ -150,7 +155,16 @@ impl FileSystem {
                 group_id: rustix::process::getgid().as_raw(),
             },
             mounted_at: SystemTime::now(),
-        })
+        });
+        if let Some(Subdirectory { path, entry, requested_at }) = subdirectory {
+            file_system.lock_inodes().insert_root(&path, entry, requested_at);
+        }
+        file_system
+    }
+
+    /// Returns whether the entries of the directory `inode_number` are the volumes.
+    fn is_volume_list(&self, inode_number: u64) -> bool {
+        inode_number == ROOT_INODE && self.has_all_volumes
     }
 
     fn build_output_sink(weak_self: Weak<Self>) -> OutputSink {
@@ -180,7 +194,7 @@ impl FileSystem {
     /// Returns the path of `location`, relative to the node of its parent.
     fn build_path(&self, Location { parent, name }: &Location) -> Result<RemotePath> {
         match *parent {
-            ROOT_INODE => name.parse().map(RemotePath::from_volume),
+            parent if self.is_volume_list(parent) => name.parse().map(RemotePath::from_volume),
             parent => self.get_inode(parent)?.get_path().join(name),
         }
         .map_err(translate_error)
@@ -204,7 +218,7 @@ impl FileSystem {
     /// Like [`Self::resolve_name`], for a change. Volumes are not changed through a mount.
     fn resolve_mutable_name(&self, requested: &RequestedName) -> Result<(Location, RemotePath)> {
         self.finish_lookups(requested.thread_id);
-        if requested.parent == ROOT_INODE {
+        if self.is_volume_list(requested.parent) {
             return Err(Errno::EPERM);
         }
         self.resolve_name(requested)

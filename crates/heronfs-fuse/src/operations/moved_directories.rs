@@ -11,7 +11,7 @@ use tokio::task::spawn_blocking;
 use super::FileSystem;
 use super::polling::POLL_INTERVAL;
 use crate::inode::Inode;
-use crate::inode_table::Location;
+use crate::inode_table::{Location, ROOT_INODE};
 use crate::processes::ProcessTable;
 use crate::thread_lookups::Relocation;
 use crate::watchdog::Task;
@@ -65,9 +65,11 @@ impl FileSystem {
     }
 
     fn list_used_directories(&self, mut thread_ids: HashSet<u32>) -> Vec<Arc<Inode>> {
-        // No client can move a volume.
+        // No client can move a volume, and the mount point stays where it is.
         let find_directory = |number| {
-            self.get_inode(number).ok().filter(|it| it.is_directory() && !self.is_volume(number))
+            self.get_inode(number)
+                .ok()
+                .filter(|it| it.is_directory() && number != ROOT_INODE && !self.is_volume(number))
         };
         let processes = ProcessTable::for_any_namespace();
         let process_ids = HashSet::from_iter(processes.iter_process_ids());
@@ -94,22 +96,35 @@ impl FileSystem {
     }
 
     async fn poll_path(self: Arc<Self>, directory: Arc<Inode>) {
-        let (volume, node_id) = (&directory.volume, directory.lock_state().entry().node_id());
-        // After an error, the next poll asks again.
-        let client = self.client.with_timeout(POLL_INTERVAL);
-        let Ok(Some(path)) = client.lease_node_path(volume, node_id).await else { return };
-        let path = format!("/{volume}/{}", path.as_str());
+        let Some(path) = self.find_mounted_path(&directory).await else { return };
         let is_known = self.lock_inodes().has_linked_path(directory.number, &path);
         if !is_known || self.find_unmoved_mark(directory.number).is_some() {
             self.look_up_in_kernel(directory.number, path).await;
         }
     }
 
-    /// Returns whether the kernel now has the directory `number` at `path`, which starts at the mount point.
+    /// Returns the current path of `directory` in the form of `describe_path`, unless it has left the
+    /// mounted directory. After an error, the next poll asks again.
+    async fn find_mounted_path(&self, directory: &Inode) -> Option<String> {
+        let client = self.client.with_timeout(POLL_INTERVAL);
+        let find_path = async |inode: &Inode| {
+            let node_id = inode.lock_state().entry().node_id();
+            client.lease_node_path(&inode.volume, node_id).await.ok()?
+        };
+        let Ok(root) = self.get_inode(ROOT_INODE) else {
+            return Some(format!("/{}/{}", directory.volume, find_path(directory).await?.as_str()));
+        };
+        let (path, root_path) = tokio::join!(find_path(directory), find_path(&root));
+        let prefix = self.lock_inodes().describe_path(ROOT_INODE);
+        Some(format!("{prefix}/{}", path?.strip_prefix(&root_path?)?))
+    }
+
+    /// Returns whether the kernel now has the directory `number` at `path`, which is in the form of `describe_path`.
     async fn look_up_in_kernel(&self, number: u64, path: String) -> bool {
         let mark = self.find_unmoved_mark(number);
         let mut absolute_path = self.mount_point.clone().into_os_string();
-        absolute_path.push(path);
+        let prefix = self.lock_inodes().describe_path(ROOT_INODE);
+        absolute_path.push(path.strip_prefix(&prefix).unwrap_or(&path));
         // Outdated locations can form a cycle.
         let is_found = absolute_path.len() < libc::PATH_MAX as usize
             && self.watchdog.run_task(Task::LookUpDirectory { path: absolute_path }).await;

@@ -11,7 +11,6 @@ use super::{FileSystem, RequestedName};
 use crate::credentials::Credentials;
 use crate::errno::Result;
 use crate::inode::Inode;
-use crate::inode_table::ROOT_INODE;
 
 /// A check waits at most this long for the current mode of a directory, and then uses the known one.
 const MODE_REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
@@ -27,7 +26,7 @@ impl FileSystem {
         mask: AccessFlags,
     ) -> Result<()> {
         // Everyone may list the volumes, and a change of them gets `EPERM` later.
-        if inode_number == ROOT_INODE {
+        if self.is_volume_list(inode_number) {
             return Ok(());
         }
         let inode = self.get_inode(inode_number)?;
@@ -139,7 +138,7 @@ impl FileSystem {
                 false => self.require_access(caller, inode_number, AccessFlags::W_OK).await,
             };
         }
-        if inode_number == ROOT_INODE || caller.acts_as_owner(self.processes, self.owner) {
+        if self.is_volume_list(inode_number) || caller.acts_as_owner(self.processes, self.owner) {
             return Ok(());
         }
         // The kernel clears the set-user-ID and set-group-ID bits before a write.

@@ -11,7 +11,6 @@ use super::FileSystem;
 use crate::errno::{Result, translate_error};
 use crate::inode::Inode;
 use crate::inode_state::DraftKind;
-use crate::inode_table::ROOT_INODE;
 use crate::replies::Capacity;
 
 /// A write does not need the index, so it waits at most this long for each answer about the quota or a protection.
@@ -23,7 +22,7 @@ impl FileSystem {
     pub(crate) async fn get_capacity(&self, inode_number: u64) -> Result<Capacity> {
         let client = self.client.with_timeout(self.client.timeout().min(FREE_SPACE_TIMEOUT));
         let free_bytes = Box::pin(client.lease_free_bytes()).await;
-        if inode_number == ROOT_INODE {
+        if self.is_volume_list(inode_number) {
             return Ok(Capacity { used_bytes: 0, free_bytes, entry_count: 0 });
         }
         let VolumeInfo { usage, quota_bytes, reserved_bytes, .. } =

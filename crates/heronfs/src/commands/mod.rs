@@ -21,6 +21,7 @@ mod inspect;
 mod ls;
 mod mkdir;
 mod mount;
+mod mount_helper;
 mod mv;
 mod peer;
 mod peers;
@@ -128,6 +129,9 @@ pub enum Command {
     S3(s3::Arguments),
     /// Mount the volumes with FUSE, in the foreground
     Mount(mount::Arguments),
+    /// Run `mount --background` with the arguments that `mount -t heronfs` passes
+    #[command(hide = true)]
+    MountHelper(mount_helper::Arguments),
     /// List, store or discard the writes that this host's mounts could not commit
     #[command(subcommand)]
     Recovery(recovery::Command),
@@ -220,6 +224,7 @@ impl Command {
             Self::Cache(command) => cache::run(command, context).await,
             Self::S3(arguments) => s3::run(arguments, context).await,
             Self::Mount(arguments) => mount::run(arguments, context).await,
+            Self::MountHelper(arguments) => mount_helper::run(arguments),
             Self::Recovery(command) => recovery::run(command, context).await,
             Self::Status(arguments) => status::run(arguments, context).await,
             Self::Peers => peers::run(context).await,

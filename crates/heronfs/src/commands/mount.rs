@@ -5,11 +5,15 @@ use std::time::Duration;
 
 use anyhow::Context as _;
 use heronfs_client::ErrorKind;
-use heronfs_fuse::{DEFAULT_SPOOL_LIMIT_BYTES, MountOptions, run_watchdog, serve_mount};
+use heronfs_fuse::{
+    DEFAULT_SPOOL_LIMIT_BYTES, MountOptions, Subdirectory, run_watchdog, serve_mount,
+};
 use heronfs_proto::RingKey;
 use heronfs_proto::control::Subject;
+use heronfs_proto::path::RemotePath;
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::background;
 use crate::context::Context;
 use crate::signals::StopSignals;
 use crate::units::Size;
@@ -27,6 +31,12 @@ pub struct Arguments {
     /// An existing directory; the volumes appear in it
     #[arg(value_name = "MOUNTPOINT")]
     mount_point: PathBuf,
+    /// Mount this directory, as /VOLUME/path, instead of all volumes
+    #[arg(long, value_name = "REMOTE")]
+    subdir: Option<RemotePath>,
+    /// Exit once the mount is usable, and leave a daemon that logs to the system log
+    #[arg(long)]
+    background: bool,
     /// Refuse every change
     #[arg(long, env = "HERONFS_READ_ONLY")]
     read_only: bool,
@@ -39,9 +49,27 @@ pub struct Arguments {
     /// Run as the watchdog process of a mount, which starts it
     #[arg(long, hide = true)]
     watchdog: bool,
+    /// Run as the daemon of --background
+    #[arg(long, hide = true)]
+    detached: bool,
+    /// The source in the kernel's table of mounts
+    #[arg(long, hide = true, default_value = "heronfs")]
+    source: String,
 }
 
 pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
+    if arguments.background {
+        return background::start_daemon();
+    }
+    if !arguments.detached {
+        return serve(arguments, context, || crate::systemd::notify_ready("mounted")).await;
+    }
+    rustix::process::setsid()?;
+    let result = serve(arguments, context, || background::report_start(None)).await;
+    result.inspect_err(|error| background::report_start(Some(error)))
+}
+
+async fn serve(arguments: Arguments, context: &Context, report_ready: fn()) -> anyhow::Result<()> {
     let mut signals = StopSignals::install()?;
     // Jobs that use the mount can outlive the terminal that started it.
     let _hangups = signal(SignalKind::hangup())?;
@@ -51,7 +79,16 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
     }
     let client = context.connect_daemon(&context.load_credential()?).await?;
     let spool_directory = client.config().cache_directory.clone();
+    let subdirectory = match arguments.subdir {
+        Some(path) => tokio::select! {
+            result = Subdirectory::look_up(&client, path) => Some(result?),
+            interrupted = signals.receive() => return Err(interrupted.into()),
+        },
+        None => None,
+    };
     let options = MountOptions {
+        source_name: arguments.source,
+        subdirectory,
         spool_directory: spool_directory.unwrap_or_else(|| DEFAULT_SPOOL_DIRECTORY.into()),
         spool_limit_bytes: arguments.spool_limit.map_or(DEFAULT_SPOOL_LIMIT_BYTES, |size| size.0),
         is_read_only: arguments.read_only,
@@ -75,7 +112,10 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
     let _cache = cache.inspect_err(|error| tracing::warn!(%error, "mounting without a cache"));
 
     let mount_point = &arguments.mount_point;
-    let on_ready = || tracing::info!(mount_point = %mount_point.display(), "mounted");
+    let on_ready = || {
+        tracing::info!(mount_point = %mount_point.display(), "mounted");
+        report_ready();
+    };
     let shutdown = async {
         signals.receive().await;
     };

@@ -1,0 +1,142 @@
+"""`mount --background`, `mount -t heronfs` with fstab, and the systemd user unit."""
+
+import os
+import re
+import shlex
+import shutil
+import socket
+import subprocess
+
+import pytest
+
+from local_cluster import BINARY, REPOSITORY, TIMEOUT_S, wait_until
+
+UNIT = (REPOSITORY / "packaging/heronfs-mount.service").read_text()
+
+
+@pytest.fixture
+def environment(cluster, tmp_path):
+    """Its `logger` writes `tmp_path / "log"`, and adds the line `ended` once the daemon has."""
+    (tmp_path / "bin").mkdir()
+    (tmp_path / "mount").mkdir()
+    (tmp_path / "bin/logger").write_text(f"#!/bin/sh\n(cat; echo ended) >> {tmp_path}/log\n")
+    (tmp_path / "bin/logger").chmod(0o755)
+    return cluster.environment | {"PATH": f"{tmp_path}/bin:{os.environ['PATH']}"}
+
+
+def run_program(argv, environment):
+    """It returns only once no process has the pipes of its output."""
+    return subprocess.run(argv, env=environment, capture_output=True, text=True, timeout=TIMEOUT_S)
+
+
+def wait_for_daemons(tmp_path, count):
+    log = tmp_path / "log"
+    wait_until(lambda: log.exists() and log.read_text().count("ended\n") == count, "the exit")
+    return log.read_text()
+
+
+def test_background_mount_is_usable_at_the_exit_and_ends_with_its_unmount(environment, tmp_path):
+    mount_point = tmp_path / "mount"
+    result = run_program([BINARY, "mount", "--background", mount_point], environment)
+    try:
+        assert (result.returncode, result.stdout, result.stderr) == (0, "", "")
+        assert "data" in os.listdir(mount_point)
+    finally:
+        subprocess.run(["fusermount3", "-u", mount_point], check=True)
+    assert "mounted" in wait_for_daemons(tmp_path, 1)
+
+
+@pytest.mark.parametrize("option", ["--subdir=/data/absent", "--credential=/absent", "--seed=a"])
+def test_background_mount_fails_like_one_in_the_foreground(environment, tmp_path, option):
+    expected, actual = (
+        run_program([BINARY, "mount", *flags, option, tmp_path / "mount"], environment)
+        for flags in ([], ["--background"])
+    )
+    assert (actual.returncode, actual.stderr) == (expected.returncode, expected.stderr)
+    assert actual.returncode != 0 and not (tmp_path / "mount").is_mount()
+
+
+@pytest.fixture
+def run_with_fstab(environment, tmp_path):
+    """Run a script in a mount namespace that has the helper. Only fstab has the settings."""
+    if os.geteuid() != 0:
+        pytest.skip("a mount namespace needs root")
+    helper = (REPOSITORY / "packaging/mount.heronfs").read_text()
+    (tmp_path / "sbin").mkdir()
+    (tmp_path / "sbin/mount.heronfs").write_text(helper.replace("/usr/bin/heronfs", str(BINARY)))
+    (tmp_path / "sbin/mount.heronfs").chmod(0o755)
+    settings = [f"credential={environment['HERONFS_CREDENTIAL']}", f"cache_dir={tmp_path}"]
+    settings += [f"seed={seed}" for seed in environment["HERONFS_SEEDS"].split(",")]
+
+    def run_script(source, options, script):
+        entry = f"{source} {tmp_path}/mount heronfs {','.join([options, *settings])} 0 0\n"
+        (tmp_path / "fstab").write_text(entry)
+        script = f"""
+            set -e; cd {tmp_path}
+            mount --no-mtab -t tmpfs tmpfs /run; mount --no-mtab --bind sbin /sbin
+            mount --no-mtab --bind bin/logger /usr/bin/logger  # `mount` removes PATH
+            trap 'umount --quiet --lazy mount || true' EXIT
+            {script}"""
+        variables = {"PATH": environment["PATH"], "HERONFS_CONFIG": os.devnull}
+        return run_program(["unshare", "--mount", "sh", "-c", script], variables)
+
+    return run_script
+
+
+@pytest.mark.parametrize("scheme", ["", "heronfs:"])
+def test_fstab_entry_is_mounted_once_and_read_only(
+    cluster, prefix, tmp_path, run_with_fstab, scheme
+):
+    cluster.run("put", "-", f"/data/{prefix}/file", input=b"content\n")
+    script = """
+        mount --fstab fstab --all; mount --fstab fstab --all
+        cat mount/file; findmnt --noheadings --raw --output SOURCE,OPTIONS mount
+        touch mount/file || umount mount"""
+    source = f"{scheme}/data/{prefix}"
+    result = run_with_fstab(source, "_netdev,ro,nofail,allow_other,x-systemd.automount", script)
+    assert result.returncode == 0 and "Read-only file system" in result.stderr, result.stderr
+    assert re.fullmatch(rf"content\n{source} ro,\S*allow_other\S*\n", result.stdout)
+    wait_for_daemons(tmp_path, 1)
+
+
+def test_fstab_entry_of_all_volumes_is_writable(cluster, prefix, tmp_path, run_with_fstab):
+    script = f"mount --fstab fstab {tmp_path}/mount; cp fstab mount/data/{prefix}; umount mount"
+    result = run_with_fstab("heronfs:/", "defaults", script)
+    assert (result.returncode, result.stderr) == (0, "")
+    assert cluster.run("cat", f"/data/{prefix}").stdout == (tmp_path / "fstab").read_bytes()
+    wait_for_daemons(tmp_path, 1)
+
+
+@pytest.mark.parametrize(
+    ("source", "options", "cause"),
+    [
+        ("heronfs:/data", "noexec", "noexec"),
+        ("heronfs:/data", "timeout=soon", "soon"),
+        ("heronfs:/data/absent", "ro", "not found"),
+    ],
+)
+def test_mount_reports_an_invalid_fstab_entry(tmp_path, run_with_fstab, source, options, cause):
+    result = run_with_fstab(source, options, f"mount --fstab fstab {tmp_path}/mount")
+    assert result.returncode != 0 and cause in result.stderr
+
+
+@pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="systemd is not installed")
+def test_systemd_accepts_the_user_unit(environment, tmp_path):
+    unit = tmp_path / "heronfs-mount.service"
+    unit.write_text(UNIT.replace("/usr/bin/heronfs", str(BINARY)))
+    argv = ["systemd-analyze", "--user", "verify", "--man=no", unit]
+    result = run_program(argv, environment | {"XDG_RUNTIME_DIR": str(tmp_path)})
+    assert result.returncode == 0 and "heronfs" not in result.stderr, result.stderr
+
+
+def test_commands_of_the_user_unit_notify_once_the_mount_is_usable(cluster, tmp_path):
+    commands = re.findall(r"^ExecStart\w*=-?(.*)", UNIT.replace("%h", str(tmp_path)), re.MULTILINE)
+    preparation, (_, *arguments) = map(shlex.split, commands)
+    subprocess.run(preparation, check=True)
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as manager:
+        manager.bind(str(tmp_path / "notify"))
+        manager.settimeout(TIMEOUT_S)
+        with cluster.start(*arguments, NOTIFY_SOCKET=str(tmp_path / "notify")) as daemon:
+            assert manager.recv(256).startswith(b"READY=1\n")
+            assert "data" in os.listdir(tmp_path / "heronfs")
+    assert (daemon.returncode, (tmp_path / "heronfs").is_mount()) == (0, False)
