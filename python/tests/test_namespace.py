@@ -133,6 +133,7 @@ def test_outage_is_never_reported_as_an_absent_path(cluster, directory, path, tm
     fs = fsspec.filesystem("heronfs", timeout=0.3)
     calls = [fs.exists, fs.isfile, fs.isdir, fs.find, fs.du, fs.cat, fs.open, fs.touch]
     calls += [lambda it: list(fs.walk(it)), lambda it: fs.glob(f"{it}/*")]
+    calls += [lambda it: fs.find(it, maxdepth=1)]
     calls += [lambda it: fs.get(it, str(tmp_path), recursive=True)]
     calls += [lambda it: fs.get_mapper(it).get("key"), lambda it: "key" in fs.get_mapper(it)]
     with pause_processes(cluster.list_peer_process_ids()):

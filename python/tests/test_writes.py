@@ -79,16 +79,19 @@ def test_failed_export_of_pandas_stores_nothing(fs, path):
 
 
 def test_exception_handler_can_store_a_file(fs, directory):
-    earlier_file, refused_file = (fs.open(f"{directory}/{it}", "wb") for it in "ab")
+    earlier_file, refused_file, entered_file = (fs.open(f"{directory}/{it}", "wb") for it in "abd")
     try:
         raise LookupError
     except LookupError:
         with fs.open(f"{directory}/c", "w") as file:
             file.write("report")
+        with entered_file:
+            entered_file.write(b"entered")
         earlier_file.commit()
         with pytest.raises(LookupError, match="discarded"):
             refused_file.close()
-    assert fs.cat(f"{directory}/*") == {f"{directory}/a": b"", f"{directory}/c": b"report"}
+    expected = {f"{directory}/a": b"", f"{directory}/c": b"report", f"{directory}/d": b"entered"}
+    assert fs.cat(f"{directory}/*") == expected
 
 
 def test_buffers_are_stored_as_they_were_at_the_write(cluster, fs, path):

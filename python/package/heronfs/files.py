@@ -298,6 +298,8 @@ class FileWriter(io.BufferedIOBase):
 
     def __exit__(self, exception_type: object, *details: object) -> None:
         if exception_type is None:
+            # The block has succeeded, whatever its callers are handling.
+            self._exception_at_open = sys.exception()
             self.close()
         else:
             self.discard()

@@ -7,7 +7,7 @@ import errno
 import inspect
 import os
 import secrets
-from collections.abc import AsyncIterator, Callable, Iterable, Sequence
+from collections.abc import AsyncIterator, Iterable, Sequence
 from contextlib import suppress
 from datetime import UTC, datetime
 from glob import has_magic
@@ -177,18 +177,11 @@ class HeronFileSystem(AsyncFileSystem):
         entries = await self._list_entries(self._strip_protocol(path), is_recursive=False)
         return entries if detail else [entry["name"] for entry in entries]
 
-    async def _walk(
-        self,
-        path: Path,
-        maxdepth: int | None = None,
-        topdown: bool = True,
-        on_error: str | Callable[[OSError], None] = raise_unless_absent,
-        **options: Any,
-    ) -> AsyncIterator[tuple[str, Any, Any]]:
-        async for item in super()._walk(
-            path, maxdepth, topdown=topdown, on_error=on_error, **options
-        ):
-            yield item
+    def walk(self, path: Path, *arguments: Any, **options: Any) -> Any:
+        return super().walk(path, *arguments, **{"on_error": raise_unless_absent} | options)
+
+    def _walk(self, path: Path, *arguments: Any, **options: Any) -> Any:
+        return super()._walk(path, *arguments, **{"on_error": raise_unless_absent} | options)
 
     async def _find(
         self,
