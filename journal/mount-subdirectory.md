@@ -1,0 +1,20 @@
+# Mounting one directory, and mounting at boot
+
+Workstations could not mount from fstab, and a group wants its own directory at `/mnt/lab`, not all volumes.
+
+| option for `--subdir` | verdict |
+|---|---|
+| Mount all volumes at a private path, and bind the directory | Not built. It needs root, and the daemon would have to watch for the unmount of the bind mount. |
+| Translate the inode number 1 in each request, reply and notification | Not built. Every later request type would need it too. |
+| **Put the directory in the inode table with the number 1** | Chosen. The special cases of the root now ask whether it lists volumes, and the directory needs none of its own. |
+
+Its name in the table is its whole remote path, so recovery files and messages keep remote paths. The watchdog, which looks up moved directories, gets paths relative to the
+directory's current one. The root needs a node, so unlike a mount of all volumes this one cannot start offline.
+
+As a check, 11 files of mount tests (214 tests: semantics, moved directories, modes, programs, open files, races, locks, times, sync, cached writes, implicit commits) ran once with
+their test directory as the mount point of a `--subdir` mount. 209 passed, and 5 were the usual expected failures.
+
+## The daemon's log
+
+A daemon that keeps the caller's standard error makes `$(mount ...)` and `ssh` wait forever. A log file needs rotation, and without a log the cause of an `EIO` is lost.
+So the daemon writes to `logger`, and reports its start, or its error and exit code, through a pipe. The process starts itself again instead of forking, because it already has threads.
