@@ -84,7 +84,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             }
             _ if is_sloppy || name.starts_with("x-") || IGNORED_OPTIONS.contains(&name) => {}
             _ => {
-                return Err(UsageError(format!("the mount option {name:?} is not supported")).into());
+                return Err(
+                    UsageError(format!("the mount option {name:?} is not supported")).into()
+                );
             }
         }
     }
