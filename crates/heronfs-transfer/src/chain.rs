@@ -74,6 +74,9 @@ struct Replacement {
     bypass: Bypass,
     contention: Contention,
     time: BootTime,
+    /// Whether it also applies to the chunks in flight, which can give them a surplus copy. That is worth
+    /// it for a download, or if the segment then has one holder fewer.
+    is_immediate: bool,
 }
 
 impl Chain {
@@ -175,9 +178,10 @@ impl Chain {
         self.target_copies
     }
 
-    /// Returns the contended holders that have been replaced, each with its replacement.
+    /// Returns the contended holders that the chunks in flight should skip, each with its replacement.
     pub(crate) fn list_replacements(&self) -> Vec<Bypass> {
-        self.state.lock().replacements.iter().map(|it| it.bypass).collect()
+        let replacements = &self.state.lock().replacements;
+        replacements.iter().filter(|it| it.is_immediate).map(|it| it.bypass).collect()
     }
 }
 
@@ -318,7 +322,9 @@ impl Penalties {
             candidates.remove(spare_index);
             candidates.push(holder);
             let bypass = Bypass { peer_id, replacement: Some(spare) };
-            replacements.push(Replacement { bypass, contention, time: now });
+            let is_immediate =
+                contention == Contention::Download || !receiver_ids.contains(&peer_id);
+            replacements.push(Replacement { bypass, contention, time: now, is_immediate });
             chain.holder_replaced.notify_waiters();
         }
     }

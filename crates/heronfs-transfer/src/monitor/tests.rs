@@ -123,6 +123,26 @@ fn contended_holder_is_used_again_after_its_replacement_fails() {
 }
 
 #[test]
+fn chunks_in_flight_stay_on_an_established_holder_that_is_contended_by_an_upload() {
+    let cases = [
+        (Contention::Upload, true, false),
+        (Contention::Upload, false, true),
+        (Contention::Download, true, true),
+    ];
+    for (contention, has_chunk, expected) in cases {
+        let mut writer = Writer::new(5);
+        let mut attempt = writer.send_chunk(0, &[]);
+        has_chunk.then(|| writer.chain.record_receiver(PeerId(1)));
+        writer
+            .monitor
+            .handle_contention(get_time(0), &writer.chain, PeerId(1), contention, |_| false);
+        attempt.request_replacements(&writer.chain, |_| true);
+        assert_eq!(attempt.has_replacements(), expected, "{contention:?}, {has_chunk}");
+        assert!(writer.send_chunk(1, &[]).list_holders().all(|it| it.peer_id != PeerId(1)));
+    }
+}
+
+#[test]
 fn head_is_slow_only_in_comparison_with_other_heads() {
     let mut writer = Writer::new(4);
     let first_attempt = writer.send_chunk(0, &[]);
