@@ -37,6 +37,9 @@ A first fluid model compared the designs: max-min fair links, writers that never
 | **Both** | **2.45, 4.70** | 6.35 | **3.59, 6.12** | 6.71 | 0.5% |
 | Both, with 32 blobs | 2.25, 4.29 | 6.35 | 3.33, 6.00 | 6.70 | 0.2% |
 
+Those rows divided a swarm's cost by the square of its always-on members. With 240 real peers, both writers then put most of their segments into one part of the ring. Without that term the model's mean is the same
+among 4,000 peers (2.94; with one seed, a median of 2.56 against 2.50), and 6% lower among 240, so it was removed.
+
 The choice costs a writer one round of lookups, and unless its first blob is ideal, one `Begin`, up to 112 lookups and 7 log entries that abandon blobs. Content of unknown length gets no choice.
 A tier counts only if the swarms have two members of it on average. Otherwise a few servers would draw all large files to their parts of the ring.
 
@@ -57,3 +60,30 @@ The whole window could also wait in front of one slow holder. Its chunks then to
 | Reading | A client kept the tier of a peer that had lost it, and at 8,192 peers forgot all tiers, also those of a placement that it was about to use. | Each placement replaces the hints of its peers, in two generations. |
 
 A write whose swarm has no always-on spare now waits 5 s for a holder that is dead and not yet suspected.
+
+## Real processes
+
+Two writers that start together, at 10 times the holders' link, with 35% always on. Each run has a new ring, on 3 nearly saturated cores at a load average of 100 to 900.
+**They show no clear gain in the rate:** the spread between rings is as large as the gain that the model predicts. Two simultaneous starts also do not see each other's load.
+
+| measured | slowdowns of the two writers | holders of a segment | chunks with a surplus copy, of 1,024 |
+|---|---|---|---|
+| 8 segments of 1 MiB chunks, 20 Mbit/s, 200 peers: before | 3.9, 3.9; 3.3, 3.7 | 8.7; 7.9 | 71; 76 |
+| With the load queries, the choice and the windows | 3.9, 3.9; 3.3, 3.3; 3.2, 3.2 | 7.6; 7.2; 8.2 | 163; 33; 76 |
+| And a holder that has a chunk keeps those in flight after contention with an upload | 2.8, 3.1 | 7.9 | 49 |
+| 4 MiB chunks, 50 Mbit/s, 240 peers, until the last chunk: before | 3.2, 3.5 | 7.4 | 20 |
+| With the term that was removed | 4.1, 4.9 | 7.6 | 36 |
+| Without it | 3.0, 4.0 | 8.6 | 10 |
+
+The last three runs freed the pages of stored chunks to fit into memory, so most of their commits failed. No chunk lost an always-on copy after the changes; before, one did in these runs.
+
+At equal links (`testbed/transfers SCENARIO --chunk-size 1MiB --link-mbit 50 --size-mib 128 --always-on-fraction 0.35`, one run each), `put-concurrent` among 100 peers had a mean of 1.29, without a surplus or a lost tier.
+`put-beside-readers` among 40 had 1.08, and its slowest read 1.04. Its mean read had 0.12, so most of its reads were probably hits of the host's cache.
+
+## What is left
+
+- **Surplus copies.** A replaced holder stores the chunks that its socket already has. Most replacements here followed the simultaneous start, which a query that also reserves the holder would prevent.
+- **False reports of a download,** up to 45 in a run without readers. On a slow link, a sample of 150 ms is probably shorter than the recovery from a loss. Each permits a spare with any load.
+- **A stream of unknown length** gets no choice of its blob, and its last segments open late, when the fewest spares are idle. One writer's pipe and mount were not changed.
+- **Processor time** (`benchmark-cpu 'write_*'` and `perf`, on 3 shared cores). `put` is probably bound by the 2 bulk workers of the holder that is in all 4 chains: 1.2 core-s/GB, of which a seventh zeroes new slabs.
+  The mount is bound by its synchronous `write`: the caller takes 0.9 core-s/GB and the session thread 0.9, in turn, which permits 0.54 GB/s. Neither was changed, because 3 cores cannot show a gain.
