@@ -52,3 +52,32 @@ on its finalizer, so the writer owns the compressor.
 
 Zarr needs coroutines. `pyo3-async-runtimes` completes each future from a thread that takes the GIL, which a computing thread gives up only every 5 ms, and which is unsafe during the
 exit of the interpreter. Here tasks append to a queue whose socket the loop polls. A call on an open file runs its future on the calling thread.
+
+## Measurements
+
+All are measured, on 2 cores of a machine whose load average was over 100, with optimized builds without LTO. They are noisy, and the clients alternate.
+
+`python/benchmark.py` reads a Zarr array with zstd from 6 peers on loopback. The figures are medians of 3 runs, with their range.
+
+| chunks | heronfs | s3fs through the endpoint | a local directory | heronfs / s3fs |
+|---|---|---|---|---|
+| 1,024 of 64 KiB | 1.04 s (0.84 to 1.18) | 7.97 s (6.41 to 8.26) | 0.93 s (0.52 to 1.08) | 0.13 |
+| 128 of 1 MiB | 0.71 s (0.65 to 0.79) | 1.40 s (1.18 to 1.89) | 0.42 s (0.36 to 0.72) | 0.51 |
+| 16 of 8 MiB | 0.58 s (0.55 to 0.64) | 0.74 s (0.68 to 1.12) | 0.49 s (0.33 to 0.59) | 0.78 |
+
+The target was 0.5. With 8 MiB chunks, Zarr's own decoding prevents it on these cores: a local directory has 0.66. An earlier run, without directory leases, had 0.23, 0.44 and 1.08;
+and 0.29 for 8 forked workers that read 4,000 files of 20 KB, 0.18 for 2,000 ranges of 4 KiB, 0.30 for a loop of 1 MiB reads, and 0.47 for one `read()` of 512 MiB.
+
+| change | gain alone |
+|---|---|
+| Directory leases | 1.22 s to 0.74 s with 64 KiB chunks. They start at the 32nd call, so a job that opens one large file costs the leader no session. |
+| `expect_single_pass`, as in `cat` | None beyond the noise for Zarr, and it is too small a cache for strided reads. Not used. |
+
+The main job ran once for each client on a reduced `fast_readers` without faults: 30 peers at 25 Mbit/s, one reader at 250 Mbit/s, and 8 files of 64 to 80 MiB.
+
+| client | slowdown p50 | p99 | total time | median first byte |
+|---|---|---|---|---|
+| `heronfs cat` | 0.84 | 1.06 | 17.8 s | 0.10 s |
+| A new interpreter for each file | 0.93 | 1.10 | 19.6 s | 0.32 s |
+
+The difference, 0.22 s for each file, equals that of the first byte. The import of fsspec and the package alone took 0.115 s there, and a job pays it once.
