@@ -451,3 +451,86 @@ and unlocks in a loop would fail the commits of the others.
 
 Not covered: a real suspend, clock steps, more than 30 peers, the limit on locks, and locks under failing disks or in SQLite's WAL mode.
 `EDEADLK`, interrupted waits and an index without writes were checked only by the existing tests.
+
+# The ninth check: tiers, several disks, `fsck` and a real upgrade
+
+A model that wrote none of the system checked e0809f96, and later commits as they arrived. No human has reviewed it. It read the parallel `fsck`, the moves and merges,
+the set of disks and the spare files, and the assertions of the Rust tests that `docs/guarantees.md` has named since 0.2.0.
+
+**Problem.** No checker of real processes had always-on peers, several disks, a real earlier release or a library client. None compared `fsck` with the disks, although
+all of them trust it to end a fault. `audit campus` adds the first three and the comparison, `heronfs-bench faults` the library, and `audit all` runs every randomized checker.
+
+| decision | alternative | reason |
+|---|---|---|
+| Evidence of a feature comes from the disks and the replies, and a run without it fails | Trust the configuration | Two runs that were configured with a large peer had none: with at most 20 peers, a peer takes one position. |
+| 28 peers, of which 12 are always on | Compute each swarm | Any 20 of them include 4 such peers, so the checker needs no ring key. |
+| A mass shutdown excuses no failure, once `fsck --only-always-on` has passed | Excuse it like other faults of over two peers | It tests the prediction too. |
+| `fsck` must lie between the intersection and the union of the chunk files before and after it | Compare only in a quiet cluster | It runs after every round, beside moves and removals. |
+| One disk hangs for 135 s | Faults of at most 35 s | A peer takes a disk for failed only after 120 s. |
+
+No pack is ever compacted, so the check removes some files of a pack, and requires that their chunks vanish and the others stay readable.
+
+## Runs (measured, release builds without LTO, up to three at once on 4 of 32 shared cores, at a load of 90 to 460)
+
+| code | checker | seed | operations | faults | violations |
+|---|---|---|---|---|---|
+| e0809f96 | shutdown | 2 | 11,706 | 31 | 0 |
+| e0809f96 | upgrade | 2 | 10,811 | 76 | 0 |
+| e0809f96 | disks | 3 | 8,364 | 30 | 0 |
+| e0809f96 | linearizability | 3 | 7,318 | 17 | 0 |
+| e0809f96 | snapshots | 3 | 9,995 | 8 | 0 |
+| With bundled uploads | hosts | 4 | 5,399 | 16 | 0 |
+| With bundled uploads | mounts | 4 | 1,511 | 24 | 0 |
+| With bundled uploads | locks | 4 | 702 | 6 | 1, of the checker |
+| d0b15a1d | shutdown | 5 | 12,003 | 35 | 0 |
+| d0b15a1d | disks | 5 | 11,697 | 35 | 0 |
+| With the Python package | hosts | 7 | 12,634 | 28 | **1** |
+| e0ed88c6 | hosts | 8 | 12,193 | 45 | 0 |
+| e0ed88c6 | upgrade | 8 | 18,275 | 77 | 2, of the checker |
+LATER_RUNS
+
+A rolling restart counts as one fault for each peer. The evidence of the runs on d0b15a1d, and of the upgrade on e0ed88c6:
+
+| evidence | shutdown | disks | upgrade |
+|---|---|---|---|
+| Chunks that moved to an always-on peer; those with at most one such copy | 2,615; 189 | 2,947; 202 | 3,666; 586 |
+| Chunks that moved to another holder of their scattered segment | 69 | 48 | 367 |
+| Striped, packed and snapshot files at the end | 6; 1,219; 25 | 6; 1,299; 106 | 5; 1,260; 53 |
+| Chunks on further disks at the end; failures of a disk that a peer reported | 4,857; 0 | 6,237; 5 | 6,475; 0 |
+| Results of `fsck` for a file that were compared with the disks | 15,824 | 25,906 | 13,670 |
+| Commands that got blocks from another reader or cache | 22 | 32 | 32 |
+| Uploads with 4 or more always-on copies of each chunk at their acknowledgement; with 3 | 74; 0 | 58; 4 | 14; 1 |
+| Files with plaintext on the peers before `volume encrypt`; blobs to convert | | | 3,555; 259 |
+
+The kinds of moves are inferred from samples 2 s apart, so a refill after a fault can count as one.
+
+## Planted violations
+
+One run used a build with five defects, and two changes of the disks by the test. Each check reported its own. `tests/test_audit_check.py` plants violations in records and directories,
+also a failed read in a mass shutdown. No defect was planted for the library and Python clients, which add operations to existing checks.
+
+| defect | reports |
+|---|---|
+| The rank ignores tiers | 16 of `placement`, 1 of `urgent moves` |
+| `fsck` ignores `--only-always-on` and `--without-zone` | 6,747 of `fsck` |
+| The cipher does nothing | `plaintext` |
+| A duplicate on a second disk stays | `duplicates` |
+| Half of the dead segments stay | `reclaim` |
+| All but two files of a chunk are removed | 3 of `drop` |
+| A storage peer has a file with a path of the volume | `names` |
+
+## Findings
+
+| finding | cause | state |
+|---|---|---|
+| `fsck` exited with 0 after 6,000 of 24,000 files if their directory was renamed meanwhile, and omitted a renamed subdirectory. 0.2.0 exits with 3 in the first case. Found by reading. | The parallel listing took subdirectories by path, and ignored those that were not found. | Fixed. |
+| A read that started just after the `close` of a truncation returned the old version. With all peers paused, 8 of 8 such calls succeeded on the busy host, and 0 of 6 in a PID namespace of their own. | The search for a duplicate of the descriptor spends its 1,024 steps on the new threads of other programs. The mount then assumes one, and commits after the `close`. | CLOSE_STATE |
+| The guarantees said that only the loss of every copy loses a file. | Since encryption, the loss of every voter does too. | Corrected. They also lacked `fsck`, encryption and upgrades. |
+
+| wrong report of a checker | cause | change |
+|---|---|---|
+| A corrupt counter of 24 KiB | Its mount was killed during a `pread`, which returned the pages that it had. | The job reads until the end or an error. |
+| Plaintext in a cache | The fault had copied a plaintext cache file over one of a live blob. | The copy has no marker. |
+| 2 chunks with 7 copies | The stable period had ended before the absence timeout, and the last count met the refills. All chunks of the datasets later had 6. | The period starts after that timeout. |
+
+Not covered: more than 28 peers, so few guests; striped files at the default chunk size; a mount or an S3 endpoint of 0.2.0; quotas and full clusters under faults; clock steps; the fixed sequences of `audit scenarios`.
