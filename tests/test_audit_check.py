@@ -37,7 +37,8 @@ def build_disks(copy_count):
 
 
 def build_upload(start, copy_count, **fields):
-    return {"type": "upload", "start": start, "end": start + 1, "copy_count": copy_count} | fields
+    request = {"type": "upload", "interface": "cli", "start": start, "end": start + 1}
+    return request | {"copy_count": copy_count} | fields
 
 
 def build_sample(start, copy_count):
@@ -96,7 +97,8 @@ DESCRIPTOR = {"kind": "descriptor", "opened_at": 5}
         ("drop", build_sample(20, 3), build_sample(20, 2)),
         ("drop", build_sample(32.5, 1), build_sample(32.5, 0)),
         ("drop", build_sample(32.5, 2), build_sample(50, 2)),
-        ("placement", *(build_upload(20, 6, always_on_count=count) for count in (2, 1))),
+        ("placement", *(build_upload(30, 6, always_on_count=count) for count in (2, 1))),
+        ("placement", *(build_upload(start, 6, always_on_count=1) for start in (20, 35))),
         ("fsck", build_fsck({"5": 1, "6": 1}), build_fsck({"6": 2})),
         ("fsck", build_fsck({"4": 1, "6": 1}), build_fsck({"4": 1, "5": 1})),
         ("fsck", *(build_fsck({count: 1, "6": 1}, max_undercount=1) for count in "32")),

@@ -193,7 +193,8 @@ def check_history(history: list[Record]) -> Iterator[str]:
         elif record["type"] == "upload":
             if record["copy_count"] + count_erased_disks(record, faults) < ALLOWED_COPY_COUNTS[0]:
                 yield f"acknowledgement: {record}"
-            if record.get("always_on_count", math.inf) < MIN_ALWAYS_ON_COPY_COUNT:
+            is_misplaced = record.get("always_on_count", math.inf) < MIN_ALWAYS_ON_COPY_COUNT
+            if is_misplaced and not is_excused(record, faults):
                 yield f"placement: {record}"
         elif record["type"] == "sample":
             if (
