@@ -487,7 +487,13 @@ No pack is ever compacted, so the check removes some files of a pack, and requir
 | With the Python package | hosts | 7 | 12,634 | 28 | **1** |
 | e0ed88c6 | hosts | 8 | 12,193 | 45 | 0 |
 | e0ed88c6 | upgrade | 8 | 18,275 | 77 | 2, of the checker |
-LATER_RUNS
+| c0c43d18 | shutdown | 9 | 23,406 | 36 | 1, of the checker |
+| c0c43d18 | upgrade | 8 | 25,240 | 77 | 0 |
+| b11ef4e6 | edits | 10 | 7,793 | 8 | 0 |
+| b5cbf496 | linearizability | 11 | 8,790 | 9 | 0 |
+
+The runs of `audit campus` took 500 to 800 s, of which up to 300 s were the moves after the last fault. The nine checkers have not run all at once. On b11ef4e6, 72,817 rereads
+through a mount, after evictions of random pages and beside paused peers, had the right bytes.
 
 A rolling restart counts as one fault for each peer. The evidence of the runs on d0b15a1d, and of the upgrade on e0ed88c6:
 
@@ -524,7 +530,7 @@ also a failed read in a mass shutdown. No defect was planted for the library and
 | finding | cause | state |
 |---|---|---|
 | `fsck` exited with 0 after 6,000 of 24,000 files if their directory was renamed meanwhile, and omitted a renamed subdirectory. 0.2.0 exits with 3 in the first case. Found by reading. | The parallel listing took subdirectories by path, and ignored those that were not found. | Fixed. |
-| A read that started just after the `close` of a truncation returned the old version. With all peers paused, 8 of 8 such calls succeeded on the busy host, and 0 of 6 in a PID namespace of their own. | The search for a duplicate of the descriptor spends its 1,024 steps on the new threads of other programs. The mount then assumes one, and commits after the `close`. | CLOSE_STATE |
+| A read that started just after the `close` of a truncation returned the old version. With all peers paused, 8 of 8 such calls succeeded on the busy host, and 0 of 6 in a PID namespace of their own. | The search for a duplicate of the descriptor spent its 1,024 steps on the new threads of other programs. The mount then assumed one, and committed after the `close`. | Fixed: 0 of 8, and 12 of 12 shell redirections still commit no empty version. |
 | The guarantees said that only the loss of every copy loses a file. | Since encryption, the loss of every voter does too. | Corrected. They also lacked `fsck`, encryption and upgrades. |
 
 | wrong report of a checker | cause | change |
@@ -532,5 +538,6 @@ also a failed read in a mass shutdown. No defect was planted for the library and
 | A corrupt counter of 24 KiB | Its mount was killed during a `pread`, which returned the pages that it had. | The job reads until the end or an error. |
 | Plaintext in a cache | The fault had copied a plaintext cache file over one of a live blob. | The copy has no marker. |
 | 2 chunks with 7 copies | The stable period had ended before the absence timeout, and the last count met the refills. All chunks of the datasets later had 6. | The period starts after that timeout. |
+| An upload with 1 always-on copy | It was acknowledged while the hosts returned from the power cut of all. | That fault excuses the placement. |
 
 Not covered: more than 28 peers, so few guests; striped files at the default chunk size; a mount or an S3 endpoint of 0.2.0; quotas and full clusters under faults; clock steps; the fixed sequences of `audit scenarios`.
