@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
+use clap::ValueEnum;
 use heronfs_client::{ErrorKind, Result};
 use heronfs_peer::PeerFault;
 use heronfs_peer::uptime::UptimeRating;
@@ -283,7 +284,7 @@ fn start_cluster(seed: u64, is_mild: bool, variant: Variant) -> (Simulation, Vec
 fn compromise_last_peer(simulation: &mut Simulation) {
     let host_id = *simulation.list_peers().last().expect("there are peers");
     let share = simulation.random.random_range(0.15..0.9);
-    let mut forgeries = Forgery::ALL.to_vec();
+    let mut forgeries = Forgery::value_variants().to_vec();
     forgeries.retain(|_| simulation.random.random_bool(share));
     simulation.compromise_peer(host_id, &forgeries);
 }

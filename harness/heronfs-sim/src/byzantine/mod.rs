@@ -13,6 +13,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use clap::ValueEnum;
 use heronfs_proto::control::PeerMessage;
 use heronfs_proto::replica::SegmentState;
 use heronfs_proto::ring::PeerInfo;
@@ -26,7 +27,7 @@ use crate::{HostId, PeerSettings, Simulation};
 const TICK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// One kind of false statement.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
 pub enum Forgery {
     /// It advertises the chunks that other peers hold.
     HeldBitmaps,
@@ -72,37 +73,6 @@ pub enum Forgery {
     PulledContent,
     /// It sends heartbeats instead of blocks to a peer that pulls. `PulledContent` takes precedence.
     StalledPulls,
-}
-
-impl Forgery {
-    /// Every kind.
-    pub const ALL: [Self; 22] = {
-        use Forgery::*;
-        [
-            HeldBitmaps,
-            ExtraChunks,
-            ExtraSegments,
-            Claims,
-            DropFlags,
-            OtherFlags,
-            DeadFlags,
-            Epochs,
-            EndlessSnapshots,
-            GuestRegistrations,
-            WitnessReplies,
-            DropProposals,
-            Confirmations,
-            UploadEvents,
-            UploadedContent,
-            Lookups,
-            RingGossip,
-            Absences,
-            Rank,
-            Positions,
-            PulledContent,
-            StalledPulls,
-        ]
-    };
 }
 
 pub(crate) struct ByzantinePeer {
