@@ -389,7 +389,7 @@ Only the read figures of 0.2.0 and those marked † were measured with the sched
 Single-core virtual machines with 4 peers and one limited disk each. Half of the hosts read files of 1 to 2 GB with Zipf popularity,
 beside writers: `scripts/run-host` in [benchmarks.md](../docs/benchmarks.md). Traffic passes through tunnels that use the machine's core, and
 processors differ by up to a factor of 2. The goal is a p99 of 1.15. This table was measured without the scheduler's
-[rules for the end of a stream](../docs/architecture/reads.md#the-end-of-a-stream), `MIN_SHARING_READERS` and loads from a cache's disk.
+rules for the end of a stream, `MIN_SHARING_READERS` and loads from a cache's disk.
 
 | hosts | phase | reads | p50 | p99 | bytes from holders | one plain TCP flow meanwhile: p50, p99 |
 |---|---|---|---|---|---|---|
