@@ -17,6 +17,7 @@ use super::disk::{Disk, Priority};
 use super::disk_set::DiskSet;
 use super::limiter::Limiter;
 use super::pull::SharedPullState;
+use super::running_writes::RunningWrites;
 use crate::{PeerCore, PeerInput};
 
 /// A witness confirms the chunks that it has re-hashed by then. A slow disk could not finish a
@@ -63,6 +64,7 @@ pub(super) struct DataPlane {
     pub disks: DiskSet,
     pub limiter: Limiter,
     pub pulls: SharedPullState,
+    pub writes: RunningWrites,
 }
 
 impl DataPlane {
@@ -76,7 +78,19 @@ impl DataPlane {
     ) -> (Vec<ChunkId>, Result<(), UploadFailure>) {
         let chunk_id = chunks[0].chunk_id;
         let byte_count = chunks.iter().map(|chunk| chunk.count_bytes() as u64).sum();
+        let guards = (chunks.iter()).map(|chunk| {
+            self.writes.start_write(chunk.chunk_id, merge_hashes(&chunk.block_hashes))
+        });
+        let Some(guards) = guards.collect::<Option<Vec<_>>>() else {
+            return (Vec::new(), Err(UploadFailure::Invalid));
+        };
+        // Another write or a move may have ended since the caller selected `disk`.
+        let mut holding_disks = chunks.iter().filter_map(|it| self.disks.find_disk(it.chunk_id));
+        if holding_disks.any(|other| !Arc::ptr_eq(&other.condition, &disk.condition)) {
+            return (Vec::new(), Err(UploadFailure::Busy));
+        }
         let write = move |store: &Store| {
+            let _guards = guards;
             // A write capability outlives the commit, and must not change committed content.
             let has_other_content = |chunk: &VerifiedChunk| {
                 (store.open_chunk(chunk.chunk_id))
@@ -282,9 +296,28 @@ mod tests {
                 disk,
                 limiter: Limiter::new(None),
                 pulls: Default::default(),
+                writes: Default::default(),
             };
             (directory, plane, commands)
         }
+    }
+
+    #[tokio::test]
+    async fn chunk_is_not_written_to_a_disk_that_was_selected_before_another_stored_it() {
+        let runtime = tokio::runtime::Handle::current();
+        let (_directory, mut plane, _commands) = DataPlane::create_for_test(&runtime);
+        let (_other_directory, other, _) = DataPlane::create_for_test(&runtime);
+        plane.disks = DiskSet::create_for_test(vec![plane.disk.clone(), other.disk.clone()]);
+        let blob_id = BlobId { volume_id: VolumeId(1), epoch: 0, sequence: 1 };
+        let write_chunk = async |disk, data: &'static [u8]| {
+            let (chunk_id, pieces) = (ChunkId { blob_id, index: 0 }, vec![data.into()]);
+            let block_hashes = hash_blocks(ChunkSize::DEFAULT, 0, data);
+            let chunks = vec![VerifiedChunk { chunk_id, pieces, block_hashes }];
+            plane.write_chunks(disk, DiskClass::Upload, chunks).await.1
+        };
+        assert_eq!(write_chunk(&other.disk, b"a").await, Ok(()));
+        assert_eq!(write_chunk(&plane.disk, b"b").await, Err(UploadFailure::Busy));
+        assert_eq!(write_chunk(&other.disk, b"a").await, Ok(()));
     }
 
     #[test]

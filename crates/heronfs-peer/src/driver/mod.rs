@@ -41,6 +41,7 @@ mod position_file;
 mod pull;
 mod reads;
 mod running_operations;
+mod running_writes;
 mod scrub;
 mod startup;
 mod state_file;
@@ -227,6 +228,7 @@ async fn run_peer(
         disks,
         limiter: Limiter::new(config.bandwidth_limit),
         pulls: Default::default(),
+        writes: Default::default(),
     });
     let (client_queue, index_replies) = ClientQueue::new();
     let service = ClientService::new(client_pool.clone(), client_queue.clone(), bound_address);

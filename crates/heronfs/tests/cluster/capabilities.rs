@@ -473,6 +473,42 @@ fn bundle_stores_no_chunk_outside_its_capability_and_replaces_none() {
     });
 }
 
+/// Every holder of a chunk gets the writer's capability, and can upload other content with it.
+#[test]
+fn concurrent_upload_does_not_replace_a_chunk_that_was_reported_as_stored() {
+    const BLOB_COUNT: u32 = 16;
+    let cluster = TestCluster::start(3);
+    create_user(&cluster, "analyst", "write");
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = create_client(&cluster, "analyst");
+        let request = Allocation::build_pack_request(BLOB_COUNT, &mut rand::rng());
+        let reply = client.call_index(&"data".parse::<Name>().unwrap(), request).await.unwrap();
+        let holders = client.look_up_swarm(RingKey(0)).await.unwrap();
+        let network = Network::new(&load_credential(&cluster, "analyst")).unwrap();
+        let upload_chunk = async |allocation: &Allocation, data: &'static [u8]| {
+            let chunk_id = ChunkId { blob_id: allocation.blob_id, index: 0 };
+            let (block_hashes, capability) =
+                (vec![hash_block(0, data)], allocation.capability.clone());
+            let chunk = OutgoingChunk { chunk_id, data: data.into(), block_hashes, capability };
+            let (uploader, chain) =
+                (Uploader::new(network.clone()), Chain::new(holders.clone(), 3));
+            uploader.upload_chunk(&chain, chunk).await.ok().map(|_| (chunk_id, data))
+        };
+        let allocations = Allocation::list_from_reply(reply, BootTime::now()).unwrap();
+        let uploads = (allocations.iter())
+            .flat_map(|allocation| [b"a", b"b"].map(|data| upload_chunk(allocation, data)));
+        let results = futures::future::join_all(uploads).await;
+        for peer in cluster.peers() {
+            let chunks = peer.list_chunks().unwrap();
+            assert_eq!(chunks.len(), BLOB_COUNT as usize);
+            for (chunk_id, data) in results.iter().flatten() {
+                let chunk = chunks.iter().find(|chunk| chunk.chunk_id == *chunk_id).unwrap();
+                assert!(std::fs::read(&chunk.path).unwrap().starts_with(data), "{chunk_id}");
+            }
+        }
+    });
+}
+
 #[test]
 fn last_bytes_of_a_quota_are_usable_and_a_file_without_retention_can_shrink_at_it() {
     let cluster = TestCluster::start(3);
