@@ -108,6 +108,13 @@ What remains is mostly the readers' own queries, each of which can start a heart
 | Prefetch after any two misses in one parent (not built) | An `import` would lease hundreds of unrelated packages, and their writers would pay for recalls. |
 | **Prefetch 8 if the previous sibling was just used, and read a page for 4 unknown names** | Chosen. It only sends the same requests earlier. A cold `find` fell from 70 to 37 ms, and that `rsync` from 129 to 98. |
 
+### Independent test
+
+One mount walked 30 directories for 60 s, while another changed or swapped one of the next 8 for 280 times, and for 7 more while the first was paused. None of 720 listings and none of their files was stale,
+nor any name after overlapping writes. Each of the two tests of the prefetch fails without its rule.
+
+The test of renewals in bursts uses simulated time. Of its 500 writes, 7 take 30 ms or more without the random wait and 4 with it, which is the most that it permits. The slowest takes 71 ms either way, so a bound on the maximum would not tell them apart.
+
 ## Exclusive creations in the simulator
 
 `heronfs-sim --reservations` runs the client's `AllNames` and `LeaseHolder`; the tasks around them are a model. 200 seeds passed, with 2,551 faults and 12,164 opens without a request.

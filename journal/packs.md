@@ -117,6 +117,17 @@ On 4 shared cores `fsck` is bound by CPU time, so what held it at 60,000 files a
 So the windows were doubled, to 8 listings and 16 batches, and the cost was reduced in two ways. Four listings had been interleaved file by file, which spread a pack over more batches, each with its own lookup and 6 calls.
 And a holder looked up a chunk's path three times, where it now does once. Together the peers' cost fell from 0.16 to 0.12 ms among 100 peers, and from 0.21 to 0.16 among 300.
 
+## Independent test
+
+A model that wrote neither read the bundles and the changes to `fsck`, and found no bug in them. It found [one in the write of a chunk](small-commits.md#independent-test).
+
+| experiment (measured) | result |
+|---|---|
+| `put -r` of 1,500 files of up to 64 KiB on 3 peers, with one disk of 9 MiB; with a quota of 5 MiB | Exit codes 4 and 6. The 409 and 125 committed files were intact, with 3 copies each. |
+| The same without a limit on 6 peers before `upgrade finalize`, of which 6, 3 and 0 ran release 0.2.0 | All files had 6 copies, and no spare file existed. |
+| `fsck` of a tree of 1,568 files, of its subtrees and of its snapshot, also after a removal, a replacement and a move | Exact counts, and each path once. |
+| 7 chunk files removed, truncated, extended, with a damaged trailer, or replaced by a FIFO, a directory or another chunk | `fsck` reported exactly 7 files with 2 copies. |
+
 ## A peer's memory
 
 A peer keeps records of the segments within 12 peers on each side, so among 24 peers it sees as many as in a large ring with the same share. `put -r` stored 300,000 files of 100 bytes there. A client of 0.2.0, which does not pack,

@@ -78,3 +78,21 @@ so the cores alone need 4.3 ms for a file. The index takes 5.4 ms of that on 8 v
 
 Each of these changes fails a test: accepting a direct holder's events about others, replies of any age, and a start that removes every partial file. Taking a chain's events for direct replies failed 2 of 12 seeds
 of `heronfs-sim --byzantine` that pack files.
+
+## Independent test
+
+A model that wrote none of this code read it, and ran it as separate processes.
+
+**One find: "never accepts other content" was false for concurrent writes.** A holder compared an upload with its store, and renamed the file an fsync later. Two uploads of one chunk both passed the comparison,
+and the second replaced the first after that was reported as stored. A lying holder has the writer's capability and gets the chunk at the same time as the others, so it could do that to every true copy.
+Release 0.2.0 has the same race, but the confirmation would have seen most such replacements, and the direct replies see none. With real peers, two uploaders and 16 chunks, a reported chunk was replaced in 3 of 3 runs.
+A write now registers its hash before the comparison, and one with another hash is refused until it has ended. With several disks, a write is also refused if another disk has got the chunk since its own was selected.
+
+| experiment (measured) | result |
+|---|---|
+| 4 power cuts in sequence, under 1, 3, 12 and 1 writers that also remove files, on each of ext4, ext4 with `fast_commit`, XFS and btrfs | 527 to 836 acknowledged files for each. The images had up to 9 partial files with data. Every copy was in its image before any repair, and no removed file returned. |
+| The same on ext4 without a journal, after `e2fsck` | No copy was lacking. But its renames are not atomic, so that is no proof; the store's page now states the requirement. |
+| 1,500 files through a mount on 6 peers: one is paused and later stopped, one retires, and one has its `chunks/` renamed and replaced | No error, and each file had at least 3 copies. The retired peer kept only empty spare files. |
+| Each of these disabled: the rename at a start; the holder's check that its copy counts | `test_power_cut.py` fails on ext4, and passes on btrfs; the test of `PeerCore` fails. |
+
+From reading: release 0.2.0 refuses a finalized data directory before it removes any partial file. `heronfs inspect` omits a chunk in a spare file until the peer's next start, and so does a start on a read-only file system.
