@@ -46,3 +46,31 @@ With seed 1, the large outliers of the later weekend runs are nearly all of one 
 | `write_mount` | 0.49, 3.14 | 0.39, 3.53 | |
 
 The holders used 16 core-seconds per GB written in both.
+
+## Other systems, `weekend` and the older workloads
+
+Measured on an idle 32-vCPU guest with `TESTBED_WARM_CACHE=1 testbed/run`, one run of each row. No read failed, and no check was violated.
+
+| system, with 6 copies | workload | reads | p50 | slowest |
+|---|---|---|---|---|
+| libtorrent 2.1.1 | `fast_weekend` | 8 | 6.5 | 11.5 |
+| MooseFS 3.0.117 | `fast_weekend` | 3 | 21.5 | 23.1 |
+| MooseFS 3.0.117 | `fast_night` | 3 | 14.1 | 14.5 |
+
+`weekend` at e0809f96, with 9 index peers and `--set cluster.preload_link_factor=10`. Its earlier timeouts were probably the preload, which that option shortens to under a minute.
+Four jobs share each link, and a read counts against a quarter of it, so a read beside a job that hits the cache looks faster than it is.
+
+| seed | also fail | reads | first reads: p99 | rereads: p99 | slowest |
+|---|---|---|---|---|---|
+| 1 | | 233 | 1.09 | 1.10 | 1.18 |
+| 2 | | 253 | 1.07 | 1.08 | 1.26 |
+| 3 | 3 always-on hosts | 216 | 1.09 | 1.05 | 1.14 |
+| 4 | 3 always-on hosts | 186 | 1.07 | 1.01 | 1.07 |
+| 5 | | 220 | 1.07 | 1.05 | 1.10 |
+
+| workload | figure | 6a71c743 | 9f50f64a |
+|---|---|---|---|
+| `disks_flash` | p99; disk bytes for each byte | 1.10; 0.15 | 1.05; 0.18 |
+| `disks_owners` | p99; the owner's lowest share; disk bytes for each byte | 1.07; 0.82; 1.66 | 1.11; 0.81; 1.72 |
+| `reuse` | First reads: p50, p99; rereads | 1.09, 3.5; 0.18, 1.31 | 1.10, 3.6; 0.25, 1.09 |
+| `short_ranges` | Rereads' p50 and p99: `cat`; mount; S3 | 1.9, 3.3; 2.1, 3.8; 2.5, 4.3 | 2.1, 3.9; 2.3, **8.7**; 2.4, 4.4 |

@@ -109,14 +109,74 @@ Other readers supplied 52% of the bytes, and 0.1% arrived twice. The 54 reads of
 **With lone jobs it is not the machine.** The three slowest reads had under 10% stolen, and received at only 39% to 58% of their link. Two of them ran while their host's disk was 74% and 80% busy, and its uplink
 saturated for a third to a half of the time, both for other readers. The third had neither; its file had no other reader.
 
-## What stands in the way
+### What stood in the way
 
 1. **A reader's CPU time.** The peer takes two thirds of one of these cores for 60 MB/s received and 35 MB/s sent, with the kernel's share of the emulated link. That is why a slow VM falls behind, and [why one stream stays under 2 GB/s](cpu-roofline.md).
 2. **Readers serve each other while the holders are over 80% idle.** That costs their uplinks, disks and CPU time, and probably the lone jobs' tail. Taking from another reader only what the holders cannot supply [gained nothing](popular-files.md#holders-before-readers-built-twice-not-kept), and [evicted pages](fast-read-paths.md#evicted-pages) are a likelier cause of the tail.
 3. **Concurrent ingest.** A file's slowest chain sets its pace, and always-on holders are no longer exchanged freely.
 4. **Real rates.** Nothing here shows a read of 2 s, in which one timeout costs half of the time.
 
-## The third run
+## The third run: fdcc75c4
 
 **The questions.** Do the changes to sharing, to the reader's CPU time and to the choice of a chain's holders remove the tails of the second run? One machine cannot show them: they came from 75 readers that serve each other.
 Do writers and the return of the 1,720 hosts disturb the reads?
+
+The set-up is that of the second run, without link-time optimization. 4 more fast hosts replace, delete and read files of 16 to 64 MiB, and each host returns 110 s after its departure. The readers' caches were cleared between the
+two loads. In the second run they were not, so some of its lone "first" reads were rereads. The hypervisor stole 7% of the readers' CPU time instead of 16%, so **part of each gain below is the machines'.**
+Plain TCP had 1.000, 1.010 at p90, and 1.23 on the worst VM.
+
+32 writers stored the 96 files in 8.5 minutes, with a slowdown of 3.7 (6.4 at p90, 8.0 at worst). That is between the first run's 2.7 and the second's 5.3, which had up to 64 writers; the model had predicted 2.5.
+No chunk had over 6 copies afterwards, and 29 of 58,932 had under 4 always-on copies, against 3.7% before.
+
+**No read failed,** and the 60 writes of the changing files violated no promise.
+
+| part of a read, over its limit | 300 jobs, 521 reads: half | 90% | 99% | the last | 75 lone jobs, 372 reads: half | 90% | 99% | the last |
+|---|---|---|---|---|---|---|---|---|
+| **The whole read** | 1.04 | 1.09 | **1.29** | 1.47 | 1.06 | 1.12 | **1.39** | 1.45 |
+| Those that overlap the shutdown | 1.04 | 1.09 | 1.34 | 1.47 | 1.06 | 1.11 | 1.31 | 1.39 |
+| Through `cat`, first reads | 1.04 | 1.09 | 1.25 | 1.47 | 1.05 | 1.11 | 1.40 | 1.45 |
+| Through the mount, first reads | 1.04 | 1.10 | 1.38 | 1.39 | 1.07 | 1.13 | 1.17 | 1.17 |
+| Rereads through either | | | | 1.05 | | | | 1.10 |
+| First byte, in seconds | 0.42 | 1.1 | 1.6 | 1.9 | 0.61 | 1.2 | 2.2 | 2.5 |
+| Bytes 0% to 10% | 1.30 | 1.89 | 2.7 | 2.9 | 1.74 | 3.3 | 5.6 | 6.2 |
+| 10% to 50% | 1.06 | 1.32 | 1.56 | 1.7 | 1.04 | 1.20 | 1.37 | 1.5 |
+| 50% to 90% | 1.03 | 1.16 | 1.40 | 1.8 | 1.04 | 1.15 | 1.32 | 1.7 |
+| 90% to 100% | 0.59 | 0.99 | 1.17 | 1.3 | 0.44 | 0.80 | 1.05 | 1.2 |
+
+| mean use during the shutdown, and in brackets the host-seconds above 90% | 300 jobs | 75 jobs |
+|---|---|---|
+| Readers receive | 97% (96%) | 95% (89%) |
+| Readers send | 61% (14%) | 36% (18%) |
+| Their disks read | 18% (3%) | 21% (5%) |
+| Their peers use one core | 72% (7%) | 56% (2%) |
+| Their VMs compute; of that, stolen | 64% (0%); 6% | 54% (0%); 7% |
+| Remaining holders send | 11% (0%) | 18% (2%) |
+| Their disks read | 11% (1%) | 16% (1%) |
+
+With 300 jobs, a fetch spent 27.5% of its time receiving and 67% behind its host's other jobs, 5% waiting for its sources' uplinks, and 0.2% for everything else. A lone fetch spent 93% receiving and 5% waiting for uplinks.
+Other readers supplied 55% and 35% of the bytes. From 120 to 200 s, which includes the first half of the return, the readers' links were as full as before. The peer's CPU time did not visibly fall.
+
+| stolen from the reader's VM during the read | 300 jobs: reads | p50 | p99 | slowest | lone jobs: reads | p50 | p99 | slowest |
+|---|---|---|---|---|---|---|---|---|
+| Under 10% | 427 | 1.04 | 1.16 | 1.30 | 302 | 1.05 | 1.17 | 1.21 |
+| 10% to 20% | 61 | 1.05 | 1.39 | 1.39 | 45 | 1.06 | 1.14 | 1.14 |
+| Over 20% | 33 | 1.12 | 1.47 | 1.47 | 25 | 1.14 | 1.45 | 1.45 |
+
+**Why the last were last.**
+
+1. **A slower machine.** The 8 slowest lone reads, and 6 of the 12 slowest with 300 jobs, ran on VMs that lost 32% to 62% of their CPU time. Their links were not full. This is again a correlation.
+2. **Unequal shares.** The other 6 ran on three mounts whose links were full. On each, two jobs read the most popular file at once and had 0.45 to 0.65, so the other two got under a fifth of the link each.
+   [popular-files.md](popular-files.md) has the follow-up, which has not run at this size.
+3. **The start of a short file.** On the other VMs, the slowest lone reads (1.18 to 1.21) were of 1.1 GB, whose first tenth took 10 s instead of 1.8.
+
+The lone jobs' tail of the second run is gone from the undisturbed VMs, although readers serve each other as much as before. So my guess that sharing caused it was wrong. The [faults of evicted pages](fast-read-paths.md#evicted-pages) fit, and so do the caches that were not cleared.
+
+**`fsck` missed the returned hosts.** 70 s after the last return it counted 4 to 6 copies of each chunk, in the proportions of a campus whose 1,720 hosts are still off. They served reads. Their cold disks of 8 IOPS probably could not read
+the trailers within the 3 s that it allowed.
+
+## What stands in the way
+
+1. **A reader's CPU time.** Its peer takes 0.7 of one of these cores for 60 MB/s received and 38 MB/s sent, with the kernel's share of the emulated link, so a VM that loses half of its time falls behind. [The profile is flat](slow-sources-cpu.md).
+   Plain TCP itself misses 1.15 on the worst of these VMs.
+2. **Concurrent ingest.** A file ends with [the worst of its swarms](concurrent-ingest.md#the-bound).
+3. **Real rates.** Nothing here shows a read of 2 s, in which one timeout costs half of the time.
