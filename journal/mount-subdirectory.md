@@ -18,3 +18,15 @@ their test directory as the mount point of a `--subdir` mount. 209 passed, and 5
 
 A daemon that keeps the caller's standard error makes `$(mount ...)` and `ssh` wait forever. A log file needs rotation, and without a log the cause of an `EIO` is lost.
 So the daemon writes to `logger`, and reports its start, or its error and exit code, through a pipe. The process starts itself again instead of forking, because it already has threads.
+
+## Independent test
+
+A tester that wrote none of this found no lost write and no wrong answer with: `..`, a symbolic link and `.snap` at the root; a snapshot as the root; a root of mode 0;
+a root that was renamed and then removed under an open writer, whose `close` failed and left a recovery file; a queued commit of a killed mount, which the mount
+of another directory finished at the right path; a source with a space and a comma; `mount -a` twice; an absent directory with `nofail`; and seeds that refuse connections.
+
+| finding | state |
+|---|---|
+| `x-systemd.automount` cannot work. While a mount is pending, `autofs_d_manage` blocks every process outside the automounter's process group. The daemon calls `setsid` before it opens the mount point, and the watchdog probes it from a group of its own. | From the kernel's source; the test kernel has no autofs. The manual no longer recommends it. Both processes would have to stay in the caller's group until the mount is ready. |
+| The daemon keeps the caller's working directory, so that file system stays busy, and its inherited descriptors, such as the lock of `flock FILE heronfs mount --background`. | Open, and in the manual. Relative paths of the options need that directory. |
+| After Ctrl-C during the start of `--background`, the daemon still mounts. | Open. A later `setsid` would fix it too. |

@@ -81,3 +81,25 @@ The main job ran once for each client on a reduced `fast_readers` without faults
 | A new interpreter for each file | 0.93 | 1.10 | 19.6 s | 0.32 s |
 
 The difference, 0.22 s for each file, equals that of the first byte. The import of fsspec and the package alone took 0.115 s there, and a job pays it once.
+
+## Independent test
+
+A tester that wrote none of the package used it against 6 real peers. Each fix has a test, which failed without it.
+
+| bug | fix |
+|---|---|
+| `sys.exit(0)` in a `with` block discarded the file, and the job exited with 0 and no message. So did the `close` of a generator. | These exceptions become an `OSError`. Storing the file is wrong too: a handler of SIGTERM often calls `sys.exit(0)` between two writes. |
+| A transaction stored a text file that was still open without the bytes in its wrapper, so `"hello"` became an empty file. | It fails and stores nothing. |
+| `copy(recursive=True)` to an absent volume returned, because fsspec ignores `FileNotFoundError` there. | It raises. |
+| A retry of a failed `close` returned, like an acknowledgement. | It raises. A wrapper never passes the retry on, as with a local file. |
+| A blocking call hung forever in an `atexit` handler that was registered before the import of fsspec, whose thread had stopped. | The call runs its own event loop. |
+| `get_file` turned a local file of mode 0600 into one of 0644, and failed for `/dev/stdout` on a pipe. | It copies the mode, and resolves only the paths of regular files. |
+| `mv("d/**", "e")` moved `d` itself, and then failed on its entries. | It moves the children, like `copy`. |
+
+A `close` that raises an ordinary exception again stays: the caller sees the exception, and no call has acknowledged the file.
+
+These were right: 169 pairs of negative and large bounds in `cat_file` and `cat_ranges`; read-only and strided buffers; a resize and a `close` during a blocked `readinto`;
+`..`, NUL, surrogates and glob characters in names; `rm` of a volume and of the root; a tree copied or moved into itself; `put_file` of a FIFO and of a `/proc` file;
+modes `w`, `x` and `a` with gzip, bz2 and xz; a replaced file after `pickle` and after its lease; `close` during an outage; and a revoked credential.
+
+Not changed: `readinto` of a NumPy array of objects crashes, because it overwrites pointers. An unclosed file gives no warning at exit if a daemon thread keeps it from being collected.

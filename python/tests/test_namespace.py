@@ -50,6 +50,7 @@ def test_info_equals_the_entry_of_the_command(cluster, fs, path):
         ("a", "b", ["b/a/x", "b/a/y", "b/w"]),
         ("a/", "b", ["b/w", "b/x", "b/y"]),
         ("a/*", "c", ["b/w", "c/x", "c/y"]),
+        ("a/**", "c", ["b/w", "c/x", "c/y"]),
         ("a/*", "a/", ["a/x", "a/y", "b/w"]),
         ("a", "a", ["a/x", "a/y", "b/w"]),
     ],

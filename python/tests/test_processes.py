@@ -139,3 +139,20 @@ time.sleep(0.3)
 """
     subprocess.run([sys.executable, "-c", program], check=True, timeout=TIMEOUT_S)
     assert fs.find(directory) == [path]
+
+
+def test_exit_handler_that_precedes_the_import_stores_files(fs, directory):
+    program = f"""
+import atexit
+def store_files():
+    fs.pipe_file("{directory}/piped", bytes(1 << 20))
+    file.close()
+atexit.register(store_files)
+import fsspec
+fs = fsspec.filesystem("heronfs")
+file = fs.open("{directory}/closed", "w")
+file.write(fs.info("{directory}")["type"])
+"""
+    subprocess.run([sys.executable, "-c", program], check=True, timeout=TIMEOUT_S)
+    expected = {f"{directory}/piped": bytes(1 << 20), f"{directory}/closed": b"directory"}
+    assert fs.cat(f"{directory}/*") == expected

@@ -4,6 +4,7 @@ import asyncio
 import errno
 import io
 import json
+import os
 import pickle
 import random
 import tempfile
@@ -184,3 +185,19 @@ def test_reads_use_the_cache_of_the_peer_on_this_host():
         assert count_cached_bytes() == 0
         assert fs.open("data/opened").read() == fs.cat_file("data/whole") == content
         wait_until(lambda: count_cached_bytes() == 2 * len(content), "both files in the cache")
+
+
+def test_download_keeps_the_mode_of_the_file_that_it_replaces(fs, path, tmp_path):
+    fs.pipe_file(path, b"content")
+    destination = tmp_path / "private"
+    destination.touch(0o600)
+    fs.get_file(path, destination)
+    assert (destination.read_bytes(), destination.stat().st_mode) == (b"content", 0o100600)
+
+
+def test_download_reaches_a_pipe_through_its_descriptor_path(fs, path):
+    fs.pipe_file(path, b"content")
+    reader, writer = os.pipe()
+    with open(reader, "rb") as source, open(writer, "wb"):
+        fs.get_file(path, f"/dev/fd/{writer}")
+        assert source.read(7) == b"content"

@@ -1,5 +1,6 @@
 """A file appears whole when `close` returns, or not at all."""
 
+import errno
 import gc
 import gzip
 import io
@@ -12,6 +13,9 @@ import fsspec
 import numpy
 import pandas
 import pytest
+
+import heronfs
+from local_cluster import pause_processes
 
 # More than two chunks, so that peers have stored a part before the end.
 CONTENT = random.Random(1).randbytes(9 << 20)
@@ -54,6 +58,48 @@ def test_exception_in_a_with_block_keeps_the_old_version(fs, path, kind, excepti
     del file
     gc.collect()
     assert fs.cat_file(path) == b"old"
+
+
+@pytest.mark.parametrize("kind", OPENERS)
+@pytest.mark.parametrize("exception", [SystemExit(), SystemExit(0), GeneratorExit, StopIteration])
+def test_exception_that_signals_success_cannot_hide_a_discarded_file(fs, path, kind, exception):
+    with pytest.raises(BaseException) as failure, OPENERS[kind](fs, path) as file:
+        file.write("text" if "text" in kind else b"binary")
+        raise exception
+    assert (failure.type, fs.exists(path)) == (OSError, False)
+    assert failure.value.errno == errno.ECANCELED
+
+
+def test_exit_keeps_its_code_if_it_is_a_failure_or_follows_the_close(fs, directory):
+    with pytest.raises(SystemExit, match="3"), fs.open(f"{directory}/discarded", "wb"):
+        raise SystemExit(3)
+    with pytest.raises(SystemExit), fs.open(f"{directory}/stored", "wb") as file:
+        file.close()
+        raise SystemExit
+    assert fs.find(directory) == [f"{directory}/stored"]
+
+
+def test_retry_of_a_failed_close_is_no_acknowledgement(fs, path):
+    file = fs.open(path, "xb")
+    fs.pipe_file(path, b"first")
+    with pytest.raises(FileExistsError), file:
+        file.close()
+    with pytest.raises(OSError, match="earlier close"):
+        file.close()
+
+
+def test_unanswered_write_has_an_unknown_outcome_and_is_applied_whole_or_never(cluster, directory):
+    fs = fsspec.filesystem("heronfs", timeout=5)
+    source, destination = f"{directory}/source", f"{directory}/destination"
+    process_ids = cluster.list_peer_process_ids()
+    # The client sends a mutation without a check of the quorum if the index has just answered.
+    fs.pipe_file(source, b"content")
+    with pause_processes(process_ids), pytest.raises(heronfs.OutcomeUnknownError) as failure:
+        fs.mv([source], [destination])
+    assert (failure.value.errno, failure.value.filename) == (errno.EIO, source)
+    assert type(pickle.loads(pickle.dumps(failure.value))) is heronfs.OutcomeUnknownError
+    entries = fsspec.filesystem("heronfs").ls(directory)
+    assert [(it["name"], it["size"]) for it in entries] in ([(source, 7)], [(destination, 7)])
 
 
 @pytest.mark.parametrize("kind", [kind for kind in OPENERS if "url" not in kind])
@@ -137,6 +183,14 @@ def test_transaction_defers_its_files_and_discards_them_after_an_exception(fs, d
     assert fs.cat(f"{directory}/*") == {f"{directory}/stored": b"text"}
 
 
+def test_transaction_with_an_open_file_stores_nothing(fs, directory):
+    with pytest.raises(OSError, match="is open"), fs.transaction:
+        fs.write_text(f"{directory}/closed", "text")
+        file = fs.open(f"{directory}/open", "w")
+        file.write("buffered by the text wrapper")
+    assert fs.ls(directory) == []
+
+
 def test_put_keeps_the_mode_and_the_time_and_a_rewrite_keeps_the_mode(fs, path, tmp_path):
     source = tmp_path / "file"
     source.write_bytes(CONTENT)
@@ -153,3 +207,9 @@ def test_copy_reaches_another_volume(fs, directory, path):
     copy = directory.replace("data", "other", 1)
     fs.copy(directory, copy, recursive=True)
     assert fs.cat(copy, recursive=True) == {f"{copy}/file": CONTENT, f"{copy}/sub/empty": b""}
+
+
+def test_copy_of_a_tree_to_an_absent_volume_fails(fs, directory, path):
+    fs.pipe_file(path, b"content")
+    with pytest.raises(FileNotFoundError):
+        fs.copy(directory, "absent/copy", recursive=True)

@@ -10,7 +10,7 @@ import weakref
 from collections.abc import Callable, Coroutine
 from typing import TYPE_CHECKING, Any, TypeVar
 
-from fsspec.asyn import get_loop
+from fsspec.asyn import get_loop, iothread
 from fsspec.exceptions import FSTimeoutError
 
 from heronfs import _process
@@ -76,7 +76,11 @@ def build_blocking_method(method: Callable[..., Coroutine[Any, Any, T]]) -> Call
         loop = get_loop()
         if asyncio._get_running_loop() is loop:
             raise RuntimeError(f"await {method.__name__} in the event loop of fsspec")
-        future = asyncio.run_coroutine_threadsafe(method(*arguments, **options), loop)
+        coroutine = method(*arguments, **options)
+        # fsspec stops its thread at exit, before the `atexit` handlers that precede its import.
+        if iothread[0] is not None and not iothread[0].is_alive():
+            return asyncio.run(asyncio.wait_for(coroutine, timeout or None))
+        future = asyncio.run_coroutine_threadsafe(coroutine, loop)
         try:
             return future.result(timeout or None)
         except TimeoutError as error:

@@ -29,6 +29,13 @@ def normalize_length(size: int | None) -> int:
     return sys.maxsize if size is None or size < 0 else min(size, sys.maxsize)
 
 
+def signals_success(exception: BaseException) -> bool:
+    """Return whether `exception` ends a program, a generator or a loop without an error."""
+    if isinstance(exception, SystemExit):
+        return exception.code in (None, 0)
+    return isinstance(exception, GeneratorExit | StopIteration | StopAsyncIteration)
+
+
 class FileReader(io.BufferedIOBase):
     """One version of a file.
 
@@ -205,6 +212,7 @@ class FileWriter(io.BufferedIOBase):
         self._process, self._lock = _process.current, threading.RLock()
         self._exception_at_open = sys.exception()
         self._has_failed = False
+        self._is_commit_unacknowledged = False
         draft = Draft(fs.get_client(), path, mode)
         self._stream = compressor(draft, mode="w") if compressor else draft
         self._draft, self._is_closed = draft, False
@@ -259,11 +267,14 @@ class FileWriter(io.BufferedIOBase):
         The wrappers of fsspec, pandas and `io` also call this when their `with` block fails. So if
         an exception is being handled, the file is discarded and that exception is raised again.
         """
-        if self._is_closed:
-            return
         exception = sys.exception()
+        if self._is_closed:
+            # Without an exception, this is a retry, whose return would be an acknowledgement.
+            if self._is_commit_unacknowledged and exception is None:
+                raise OSError(errno.EBADF, "an earlier close has not succeeded", self.path)
+            return
         if exception is not None and exception is not self._exception_at_open:
-            self.discard()
+            self._discard_after_exception(exception)
             exception.add_note(f"heronfs has discarded the unfinished file {self.path}")
             raise exception
         self._check_process()
@@ -280,9 +291,11 @@ class FileWriter(io.BufferedIOBase):
             if self._draft is None:
                 raise OSError(errno.ECANCELED, "the file was discarded", self.path)
             try:
+                self._is_commit_unacknowledged = True
                 self._check_intact()
                 self._stream.close()
                 self.version = self._draft.commit()
+                self._is_commit_unacknowledged = False
             finally:
                 self.discard()
 
@@ -296,13 +309,21 @@ class FileWriter(io.BufferedIOBase):
             with suppress(Exception):
                 self._stream.close()
 
-    def __exit__(self, exception_type: object, *details: object) -> None:
-        if exception_type is None:
+    def _discard_after_exception(self, exception: BaseException) -> None:
+        """Discard the file, and raise an error if `exception` would hide that from the caller."""
+        is_own_open_file = not self._is_closed and self._process is _process.current
+        self.discard()
+        if is_own_open_file and signals_success(exception):
+            cause = f"{type(exception).__name__} was raised before close, so nothing was stored"
+            raise OSError(errno.ECANCELED, cause, self.path) from exception
+
+    def __exit__(self, _type: object, exception: BaseException | None, _traceback: object) -> None:
+        if exception is not None:
+            self._discard_after_exception(exception)
+        elif not self._is_closed:
             # The block has succeeded, whatever its callers are handling.
             self._exception_at_open = sys.exception()
             self.close()
-        else:
-            self.discard()
 
     def _dealloc_warn(self, source: object) -> None:
         """The wrappers of `io` call this before `close`, when they are collected while open."""

@@ -7,6 +7,7 @@ import errno
 import inspect
 import os
 import secrets
+import shutil
 from collections.abc import AsyncIterator, Iterable, Sequence
 from contextlib import suppress
 from datetime import UTC, datetime
@@ -18,6 +19,7 @@ from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.compression import compr
 from fsspec.core import get_compression
 from fsspec.spec import AbstractFileSystem
+from fsspec.transaction import Transaction
 from fsspec.utils import isfilelike, stringify_path
 
 from heronfs import _process
@@ -71,6 +73,16 @@ async def iterate_content(reader: Reader) -> AsyncIterator[bytes]:
         yield data
 
 
+class HeronTransaction(Transaction):
+    def complete(self, commit: bool = True) -> None:
+        """Store no file if one is still open, because a wrapper can have buffered its end."""
+        open_paths = [file.path for file in self.files if commit and not file.closed]
+        super().complete(commit and not open_paths)
+        if open_paths:
+            cause = "the file is open at the end of its transaction, so nothing was stored"
+            raise OSError(errno.ECANCELED, cause, open_paths[0])
+
+
 class HeronFileSystem(AsyncFileSystem):
     """The protocol `heronfs://VOLUME/path`. It caches no listing and no size.
 
@@ -80,6 +92,7 @@ class HeronFileSystem(AsyncFileSystem):
 
     protocol = "heronfs"
     root_marker = ""
+    transaction_type = HeronTransaction
 
     def __init__(
         self,
@@ -312,18 +325,32 @@ class HeronFileSystem(AsyncFileSystem):
         if isfilelike(lpath):
             return await write_content(lpath)
         # A rename would replace a device such as /dev/null, or a symbolic link.
-        lpath = os.path.realpath(lpath)
         is_special = os.path.exists(lpath) and not os.path.isfile(lpath)
+        lpath = os.path.abspath(lpath) if is_special else os.path.realpath(lpath)
         staged_path = os.path.join(os.path.dirname(lpath), f".heronfs-{secrets.token_hex(8)}")
         os.makedirs(os.path.dirname(lpath), exist_ok=True)
         try:
             with open(lpath if is_special else staged_path, "wb") as file:
+                if os.path.isfile(lpath):
+                    shutil.copymode(lpath, staged_path)
                 await write_content(file)
             if not is_special:
                 os.replace(staged_path, lpath)
         finally:
             with suppress(FileNotFoundError):
                 os.unlink(staged_path)
+
+    async def _copy(
+        self,
+        path1: Any,
+        path2: Any,
+        recursive: bool = False,
+        on_error: str | None = None,
+        *arguments: Any,
+        **options: Any,
+    ) -> None:
+        """By default fsspec ignores `FileNotFoundError` in a tree, also for an absent volume."""
+        await super()._copy(path1, path2, recursive, on_error or "raise", *arguments, **options)
 
     async def _cp_file(self, path1: Path, path2: Path, **options: Any) -> None:
         client = self.get_client()
@@ -364,6 +391,9 @@ class HeronFileSystem(AsyncFileSystem):
     def _plan_moves(self, sources: Any, destination: str) -> list[tuple[str, str]]:
         """Return the pairs of source and destination, by the rules of `copy`."""
         is_single = False
+        # This pattern also matches its directory and all descendants, which move with the children.
+        if isinstance(sources, str) and sources.endswith("/**"):
+            sources = sources.removesuffix("*")
         if isinstance(sources, list) or has_magic(sources := stringify_path(sources)):
             paths = self.expand_path(sources)
         elif sources.endswith("/") and self.isdir(sources):
