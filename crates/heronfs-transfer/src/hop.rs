@@ -101,6 +101,11 @@ impl HopPool {
         *self.last_progress.lock()
     }
 
+    /// Sets the result of [`Self::get_last_progress`] to the current time.
+    pub(crate) fn record_progress(&self) {
+        *self.last_progress.lock() = BootTime::now();
+    }
+
     /// Opens a stream to `holder`, connecting if necessary. Fails at once while it is stalled.
     pub(crate) fn open_stream(
         &self,
@@ -278,7 +283,7 @@ impl Hop {
             let (sender, event) = match reply {
                 UploadReply::Heartbeat => continue,
                 UploadReply::Progress => {
-                    *pool.last_progress.lock() = BootTime::now();
+                    pool.record_progress();
                     continue;
                 }
                 UploadReply::Load(load) => {

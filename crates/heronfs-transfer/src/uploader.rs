@@ -142,8 +142,8 @@ impl Uploader {
         }))
     }
 
-    /// Returns the last time at which a holder reported a part of a chunk. It tells a slow link
-    /// from a stalled one.
+    /// Returns the last time at which a holder reported a part of a chunk, or a chunk with enough
+    /// copies was sent again for its tiers. It tells a slow upload from a stalled one.
     pub fn get_last_progress(&self) -> BootTime {
         self.0.pool.get_last_progress()
     }
@@ -209,6 +209,10 @@ impl Uploader {
                 let needs_attempt = outcome.has_replacements || outcome.can_improve_tiers;
                 if !needs_attempt || outcome.stored.len() >= chain.target_copies() {
                     break;
+                }
+                // The chunk can no longer fail, so its wait must not use up the writer's timeout.
+                if outcome.stored.len() >= MIN_COPIES.into() {
+                    self.0.pool.record_progress();
                 }
                 let stored_count = Some(outcome.stored.len());
                 if std::mem::replace(&mut previous_count, stored_count) == stored_count

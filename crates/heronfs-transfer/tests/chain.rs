@@ -551,6 +551,24 @@ async fn always_on_holder_that_stays_silent_is_replaced_by_a_worse_tier() {
 }
 
 #[tokio::test]
+async fn wait_for_a_tier_counts_as_progress_only_if_the_chunk_has_enough_copies() {
+    let checks = [(6, true), (3, false)].map(|(holder_count, is_progress_expected)| async move {
+        let mut fixture = Fixture::start(holder_count, &[(1, Behavior::Silent)]);
+        fixture.chain = fixture.build_tiered_chain(&[0, 1]);
+        let sample_progress = async || {
+            tokio::time::sleep(std::time::Duration::from_millis(2400)).await;
+            fixture.uploader.get_last_progress()
+        };
+        let (earlier, later) = tokio::select! {
+            result = fixture.upload_chunk(0, 1) => panic!("the chunk did not wait: {result:?}"),
+            samples = async { (sample_progress().await, sample_progress().await) } => samples,
+        };
+        assert_eq!(later > earlier, is_progress_expected, "holder_count = {holder_count}");
+    });
+    futures::future::join_all(checks).await;
+}
+
+#[tokio::test]
 async fn chain_starts_on_the_least_loaded_holders_that_keep_its_tiers() {
     // Holder 7 has a download, and the stalled disk keeps the first writer's chunk in progress.
     let faults = [(0, Behavior::StalledDisk), (7, Behavior::Contended)];

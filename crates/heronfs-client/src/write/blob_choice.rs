@@ -7,7 +7,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use heronfs_proto::control::{Answer, Subject};
-use heronfs_proto::index::{IndexRequest, MAX_STRIPE_WIDTH, UploadRequest};
+use heronfs_proto::index::MAX_STRIPE_WIDTH;
 use heronfs_proto::path::Name;
 use heronfs_proto::{BlobId, CHUNKS_PER_SEGMENT, FeatureLevel, SegmentId};
 use heronfs_ring::SWARM_PEERS_PER_SIDE;
@@ -15,8 +15,8 @@ use heronfs_transfer::{BLOB_CHOICE_COUNT, PlacedPeer, estimate_placement_cost};
 use tokio::time::{Instant, timeout};
 
 use super::allocation::PendingBlob;
+use crate::Client;
 use crate::sequence::Allocation;
-use crate::{Client, Result};
 
 /// The choice is only an optimization, so each of its steps ends after this long.
 const STEP_TIMEOUT: Duration = Duration::from_secs(1);
@@ -34,19 +34,10 @@ impl Client {
         volume: &Name,
         first: Allocation,
         expected_bytes: u64,
-    ) -> Result<(Allocation, PendingBlob)> {
-        let mut pending_blob = PendingBlob::new(self.clone(), first.blob_id);
-        let Some(better) = self.find_better_blob(volume, first.blob_id, expected_bytes).await
-        else {
-            return Ok((first, pending_blob));
-        };
-        // Under a quota, the other blob can reserve its length only once this one has released it.
-        if first.limit_bytes < u64::MAX {
-            let request = IndexRequest::Upload(UploadRequest::Abandon(vec![first.blob_id]));
-            self.call_index(first.blob_id.volume_id, request).await?;
-            pending_blob.disarm();
-        }
-        Ok(better)
+    ) -> (Allocation, PendingBlob) {
+        let pending_blob = PendingBlob::new(self.clone(), first.blob_id);
+        let better = self.find_better_blob(volume, first.blob_id, expected_bytes).await;
+        better.unwrap_or((first, pending_blob))
     }
 
     async fn find_better_blob(

@@ -39,8 +39,7 @@ pub(super) async fn upload_blob(
     key: UploadKey,
 ) -> Result<StoredContent> {
     let allocation = client.allocate_blob(&volume, expected_bytes, is_small).await?;
-    let (allocation, pending_blob) =
-        client.choose_blob(&volume, allocation, expected_bytes).await?;
+    let (allocation, pending_blob) = client.choose_blob(&volume, allocation, expected_bytes).await;
     key.choose_key(&client)?;
     let placement = client.find_placement(allocation.blob_id).await;
     let mut upload =
