@@ -23,18 +23,18 @@ pub(super) struct StreamRate {
     /// Sums that decay with [`AVERAGE_BYTES`].
     byte_count: f64,
     wait_seconds: f64,
+    /// Whether those have ever sufficed for a rate.
+    is_known: bool,
 }
 
 impl StreamRate {
     const fn new() -> Self {
-        Self { seek_time: MIN_SEEK_TIME, byte_count: 0.0, wait_seconds: 0.0 }
+        Self { seek_time: MIN_SEEK_TIME, byte_count: 0.0, wait_seconds: 0.0, is_known: false }
     }
 
     /// Returns the bytes per second of the recent runs.
     pub fn get_rate(&self) -> u64 {
-        let is_known =
-            self.wait_seconds >= MIN_WAIT_SECONDS || self.byte_count >= AVERAGE_BYTES / 4.0;
-        if is_known {
+        if self.is_known {
             ((self.byte_count / self.wait_seconds) as u64).min(MAX_RATE)
         } else {
             MAX_RATE
@@ -54,6 +54,8 @@ impl StreamRate {
         let decay = (-(byte_count as f64) / AVERAGE_BYTES).exp();
         self.byte_count = self.byte_count * decay + byte_count as f64;
         self.wait_seconds = self.wait_seconds * decay + wait_time.as_secs_f64();
+        self.is_known |=
+            self.wait_seconds >= MIN_WAIT_SECONDS || self.byte_count >= AVERAGE_BYTES / 4.0;
     }
 }
 
@@ -76,8 +78,24 @@ mod tests {
         let mut stream_rate = StreamRate::new();
         (0..11).for_each(|_| stream_rate.record_batch(1 << 20, Duration::from_millis(100)));
         assert!(stream_rate.get_rate().abs_diff(10 << 20) <= 1);
-        (0..512).for_each(|_| stream_rate.record_batch(1 << 20, Duration::ZERO));
-        assert!(stream_rate.get_rate() > MAX_RATE / 2);
+        let mut record_hits = |hit_mib| {
+            (0..hit_mib).for_each(|_| stream_rate.record_batch(1 << 20, Duration::ZERO));
+            stream_rate.get_rate()
+        };
+        // A short run of hits must not make a scan stream long gaps through the slow link.
+        assert_eq!(record_hits(128) >> 20, 143);
+        assert_eq!(record_hits(520), MAX_RATE);
+    }
+
+    /// A known issue: a scan streams its gaps through the slow link meanwhile.
+    #[test]
+    #[should_panic(expected = "still that of the hits")]
+    fn rate_follows_a_slow_link_within_2_seconds_after_hits() {
+        let mut stream_rate = StreamRate::new();
+        (0..2048).for_each(|_| stream_rate.record_batch(1 << 20, Duration::ZERO));
+        (0..20).for_each(|_| stream_rate.record_batch(1 << 20, Duration::from_millis(100)));
+        let rate = stream_rate.get_rate();
+        assert!(rate <= 20 << 20, "the rate of {rate} B/s is still that of the hits");
     }
 
     #[test]
