@@ -168,3 +168,38 @@ a paused or killed peer or holder; a replacement; `cat` through `tee`, and splic
 | A run buffered the whole gap before a hole. | Up to 75 MB for each run, by its constants. | It frees those bytes as they arrive. | At most 5 MiB in the test |
 
 The first file that a process leaves open after 1 MiB cost its whole permitted read-ahead: 158 MiB over loopback, against 5 of release 0.2.0. It was still 157 MiB after abe0f969, which stops deep fetching for an idle consumer.
+
+## Independent test of the hole scan and the parallel copies
+
+A model that wrote none of it read the changes to the local stream, the outbox, the loaders, the past blocks and the hole scan. All figures are measured, once each, on a machine at a load of 100 to 200.
+
+**No wrong byte, failure or hang.** Three threads made 306 reads in 80 s with `cat`, `get` and the mount, the last also with evicted pages and at random offsets. The files were plaintext from release 0.2.0, encrypted,
+and both kinds with appends and edits. Meanwhile `volume encrypt` ran, 33 cache files were corrupted, truncated, swapped or deleted, the cache was cleared 9 times, and its peer was killed 4 times and paused 4 times.
+The slowest read took 4.8 s, behind a pause. The mount's peak memory was 368 MiB, and the peer's 433 MiB. A header after a whole file fetched 0.1 MiB from holders that answered at once.
+
+**The kernel's read-ahead counted as a run.** Linux 7.3 sends three requests for one `read` that spans over 256 pages, and up to three for one that adjoins cached pages. FUSE does not mark the speculative ones.
+The client then fetched 4 times their total. The first three requests of a run in the middle of a file now do not count. A run from the start of a file is unchanged.
+
+| MiB fetched at an unaligned offset, with the file open for 0.3 s more | 0.2.0 | before | after | the kernel's requests |
+|---|---|---|---|---|
+| One read of 1 MiB | 6.6 | 15.1 | 3.0 | 3 |
+| 2 reads of 1 MiB | 12.2 | 20.1 | 8.1 | 4 |
+| 4 reads of 1 MiB | 20.1 | 42.3 | 19.8 | 6 |
+| 8 reads of 128 KiB | 5.1 | 5.7 | 3.5 | 1.25 |
+| The largest of 200 random reads of 256 KiB in a file of 32 MiB | 0.57 | 1.26 | 0.44 | |
+
+Ranges of 8 MiB from cold disks at 150 Mbit/s took 0.47 to 1.16 s before, and 0.50 to 1.15 s after. Smaller requests or no read-ahead in the kernel would remove the rest, but slow every whole-file read; neither was built.
+
+On an idle machine, `short_ranges` had a p50 of 4.5 for the mount's first reads, against 2.3 of release 0.2.0. That was not reproduced under load: 2.8, 3.3 and 4.0 against 3.4, 4.8 and 3.4, from 24 reads each.
+Both versions receive about 330 KiB for such a read, and take 6 to 13 ms for it over loopback after a mount's first file, so its cause is unknown.
+
+**Two tests had been weakened.** The hole test has its constant stride again. The test of the rate had required the maximum after 128 MiB of hits. That was built again, as the greater of the average and the last sample,
+and reverted: it is the cause of the waste below. The test now has the exact rate after 128 MiB, and the maximum after 648 MiB.
+That found a defect: a measured rate counted as unknown again, and so as the maximum, once a few hits had decayed the wait below 1 s.
+
+| 20 ascending pages about 8 MiB apart at 200 Mbit/s, which both caches have evicted | after no hit | after 600 MiB of hits | after 2.2 GiB |
+|---|---|---|---|
+| The maximum after 128 MiB | 0.05 s | 5.5 s, 133 MiB | |
+| **The average over 512 MiB** | 0.05 s | 0.05 s | 5.7 s, 139 MiB |
+
+The last figure is a known issue. The rate should count only bytes that have crossed the link, which a client of the host's cache does not measure.

@@ -22,6 +22,9 @@ const MAX_GAP_FACTOR: u64 = 4;
 pub(super) const MAX_GAP_BYTES: u64 = 256 << 10;
 /// A read of this size at the start of a file begins a run at once. Smaller ones may be of a header.
 const MIN_STREAMING_READ_BYTES: u64 = 512 << 10;
+/// One `read` in the middle of a file makes the kernel send up to this many requests of its length, if it
+/// exceeds one request or follows a cached page. They do not show that the program will continue.
+pub(super) const KERNEL_REQUEST_COUNT: u64 = 3;
 /// Strides that differ by no more than this are equal: formats put metadata between their records.
 const STRIDE_TOLERANCE_BYTES: u64 = 8 << 10;
 /// The bounds on the records that are fetched ahead of a strided reader.
@@ -37,9 +40,12 @@ pub(super) enum Prediction {
     Records(Vec<Range<u64>>),
 }
 
+#[derive(Default)]
 struct Run {
     range: Range<u64>,
     read_count: u64,
+    /// The length of the first reads, which can be the caller's own read-ahead.
+    ignored_bytes: u64,
     /// The read-ahead is next extended when the run reaches this offset.
     refill_offset: u64,
 }
@@ -68,20 +74,22 @@ impl AccessPattern {
         self.stride.repeat_count > 0
     }
 
-    pub fn record_read(&mut self, range: Range<u64>) -> Option<Prediction> {
+    /// The first `ignored_count` reads of a run in the middle of the file start no read-ahead, unless
+    /// an earlier run was longer.
+    pub fn record_read(&mut self, range: Range<u64>, ignored_count: u64) -> Option<Prediction> {
         let max_gap = (range.end - range.start).saturating_mul(MAX_GAP_FACTOR).min(MAX_GAP_BYTES);
         let index = self.runs.iter().position(|run| run.range.end.abs_diff(range.start) <= max_gap);
         match index.and_then(|index| self.runs.remove(index)) {
-            Some(run) => self.continue_run(run, range.end),
+            Some(run) => self.continue_run(run, range.end, ignored_count),
             None if range.start == 0 && range.end >= MIN_STREAMING_READ_BYTES => {
                 self.runs.drain(..self.runs.len().saturating_sub(MAX_RUNS - 1));
-                self.continue_run(Run { range: 0..0, read_count: 0, refill_offset: 0 }, range.end)
+                self.continue_run(Run::default(), range.end, 0)
             }
             None => self.start_run(range),
         }
     }
 
-    fn continue_run(&mut self, mut run: Run, end: u64) -> Option<Prediction> {
+    fn continue_run(&mut self, mut run: Run, end: u64, ignored_count: u64) -> Option<Prediction> {
         (run.range.end, run.read_count) = (run.range.end.max(end), run.read_count + 1);
         // Concurrent reads can arrive out of order, and then the earlier one joins two runs.
         while let Some(index) = self.runs.iter().position(|next| next.range.start == run.range.end)
@@ -90,11 +98,14 @@ impl AccessPattern {
             run.range.end = next.range.end;
         }
         let Range { start, end } = run.range;
+        if run.read_count <= ignored_count && start > MAX_GAP_BYTES {
+            run.ignored_bytes = end - start;
+        }
         let scale_length =
             |length: u64| length.saturating_mul(GROWTH_FACTOR.max(length / GROWTH_UNIT_BYTES));
         let ahead_bytes = match self.expected_run_bytes.checked_sub(end - start) {
             Some(remaining_bytes) => remaining_bytes.min(scale_length(end - start)),
-            None => scale_length(end - start - self.expected_run_bytes),
+            None => scale_length(end - start - self.expected_run_bytes.max(run.ignored_bytes)),
         };
         let is_due = ahead_bytes > 0 && end >= run.refill_offset;
         if is_due {
@@ -106,7 +117,7 @@ impl AccessPattern {
 
     fn start_run(&mut self, range: Range<u64>) -> Option<Prediction> {
         let (start, previous) = (range.start, self.runs.back().map(|run| run.range.clone()));
-        self.runs.push_back(Run { range, read_count: 1, refill_offset: 0 });
+        self.runs.push_back(Run { range, read_count: 1, ..Run::default() });
         if self.runs.len() > MAX_RUNS
             && let Some(ended) = self.runs.pop_front().filter(|run| run.read_count > 1)
         {
@@ -150,7 +161,7 @@ mod tests {
         for range in offsets.into_iter().map(|offset| offset..offset + length) {
             let missing = list_pages(range.clone()).filter(|page| !unread_pages.remove(page));
             miss_count += missing.count().min(1);
-            let ranges = match pattern.record_read(range) {
+            let ranges = match pattern.record_read(range, 0) {
                 Some(Prediction::Run(range)) => vec![range],
                 Some(Prediction::Records(ranges)) => ranges,
                 None => Vec::new(),
@@ -171,8 +182,24 @@ mod tests {
     fn swapped_reads_continue_their_run() {
         let mut pattern = AccessPattern::default();
         let [.., prediction] =
-            [0, 1, 3, 2, 4].map(|index| pattern.record_read(index * MIB..(index + 1) * MIB));
+            [0, 1, 3, 2, 4].map(|index| pattern.record_read(index * MIB..(index + 1) * MIB, 0));
         assert_eq!(prediction, Some(Prediction::Run(5 * MIB..30 * MIB)));
+    }
+
+    #[test]
+    fn kernel_requests_for_one_read_start_a_read_ahead_only_at_the_start_of_the_file() {
+        let list_ahead_mib = |start: u64| {
+            let mut pattern = AccessPattern::default();
+            [0, 1, 2, 3, 4].map(|index| {
+                let range = (start + index) * MIB..(start + index + 1) * MIB;
+                match pattern.record_read(range, KERNEL_REQUEST_COUNT) {
+                    Some(Prediction::Run(range)) => (range.end - range.start) / MIB,
+                    _ => 0,
+                }
+            })
+        };
+        assert_eq!(list_ahead_mib(50), [0, 0, 0, 4, 8]);
+        assert_eq!(list_ahead_mib(0), [4, 8, 12, 16, 25]);
     }
 
     #[test]

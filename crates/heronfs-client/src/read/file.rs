@@ -186,15 +186,23 @@ impl File {
 
     /// Like [`Self::read_at`], but returns the bytes in pieces of at most 64 KiB, without a copy.
     pub async fn read_pieces_at(&self, offset: u64, length: usize) -> Result<Vec<Bytes>> {
-        self.read_missing_pieces(offset..offset.saturating_add(length as u64), 0).await
+        self.read_pieces(offset..offset.saturating_add(length as u64), None).await
     }
 
-    /// Like [`Self::read_pieces_at`], for a caller whose own cache may have the `cached_bytes` before
-    /// `range`. A scan that reads only what that cache has evicted then gets a read-ahead too.
+    /// Like [`Self::read_pieces_at`], for the kernel, whose page cache reads ahead itself and may have the
+    /// `cached_bytes` before `range`. A scan that reads only what it has evicted gets a read-ahead too.
     pub async fn read_missing_pieces(
         &self,
         range: Range<u64>,
         cached_bytes: u64,
+    ) -> Result<Vec<Bytes>> {
+        self.read_pieces(range, Some(cached_bytes)).await
+    }
+
+    async fn read_pieces(
+        &self,
+        range: Range<u64>,
+        cached_bytes: Option<u64>,
     ) -> Result<Vec<Bytes>> {
         self.check_current().await?;
         let range = range.start..range.end.min(self.entry().size);

@@ -7,6 +7,8 @@
 
 use std::ops::Range;
 
+use super::access_pattern::AccessPattern;
+
 /// A scan has had this many holes in ascending order.
 const MIN_HOLE_COUNT: u32 = 4;
 /// A hole earns this many seeks, because the read must beat the link although the estimate is noisy.
@@ -36,12 +38,13 @@ pub(super) struct HoleScan {
 }
 
 impl HoleScan {
-    /// Records a read of `range`, before which the caller may have `cached_bytes`. `get_seek_bytes`
-    /// returns the bytes that the link carries while one hole is fetched.
+    /// Records a read of `range`, before which the caller may have `cached_bytes`. `pattern` has the
+    /// earlier reads. `get_seek_bytes` returns the bytes that the link carries while one hole is fetched.
     pub fn record_read(
         &mut self,
         range: &Range<u64>,
         cached_bytes: u64,
+        pattern: &AccessPattern,
         get_seek_bytes: impl FnOnce() -> u64,
     ) -> HoleRead {
         if (range.start..=range.start + MAX_OVERTAKEN_BYTES).contains(&self.end) {
@@ -50,7 +53,9 @@ impl HoleScan {
             return if is_overtaken { HoleRead::Overtaken } else { HoleRead::Other };
         }
         let start = std::mem::replace(&mut self.end, range.end);
-        let gap_bytes = range.start.checked_sub(start).filter(|&gap| gap <= cached_bytes);
+        // The records of a strided read are predicted exactly.
+        let is_cached = |&gap_bytes: &u64| gap_bytes <= cached_bytes && !pattern.is_strided();
+        let gap_bytes = range.start.checked_sub(start).filter(is_cached);
         let credit_bytes = gap_bytes.and_then(|gap_bytes| {
             let hole_bytes = get_seek_bytes() * SEEKS_PER_HOLE;
             let credit_bytes = (self.credit_bytes + hole_bytes).checked_sub(gap_bytes)?;
@@ -74,10 +79,17 @@ mod tests {
 
     /// Reads one page at each of `offsets`, in MiB, with seeks of 4 MiB.
     fn replay_holes(offsets: &[u64], is_cached: bool) -> Vec<HoleRead> {
-        let mut scan = HoleScan::default();
+        let (mut scan, mut pattern) = (HoleScan::default(), AccessPattern::default());
         let read_page = |offset: &u64| {
             let range = offset * MIB..offset * MIB + 4096;
-            scan.record_read(&range, range.start * u64::from(is_cached), || 4 * MIB)
+            let cached_bytes = range.start * u64::from(is_cached);
+            let read = scan.record_read(&range, cached_bytes, &pattern, || 4 * MIB);
+            match read {
+                HoleRead::Other => pattern.record_read(range, 0),
+                HoleRead::Next { start, .. } => pattern.record_read(start..range.end, 0),
+                HoleRead::Overtaken => None,
+            };
+            read
         };
         offsets.iter().map(read_page).collect()
     }
@@ -87,10 +99,11 @@ mod tests {
     }
 
     #[test]
-    fn only_ascending_holes_that_are_close_continue_a_scan() {
+    fn only_irregular_ascending_holes_that_are_close_continue_a_scan() {
         assert_eq!(count_streamed_holes(&[1, 4, 5, 7, 20, 21], true), 3);
         assert_eq!(count_streamed_holes(&[1, 4, 5, 7, 20, 21], false), 0);
         assert_eq!(count_streamed_holes(&[1, 4, 5, 2, 3, 6], true), 0);
+        assert_eq!(count_streamed_holes(&[2, 4, 6, 8, 10, 12], true), 0);
         assert_eq!(count_streamed_holes(&[9, 20, 26, 40, 47, 60], true), 0);
     }
 
@@ -105,7 +118,7 @@ mod tests {
 
     #[test]
     fn read_ahead_of_a_scan_is_bounded_by_the_cost_of_a_few_seeks() {
-        let reads = replay_holes(&Vec::from_iter(1..100), true);
-        assert_eq!(reads[98], HoleRead::Next { start: 98 * MIB + 4096, ahead_bytes: 64 * MIB });
+        let reads = replay_holes(&Vec::from_iter((1..100).filter(|&offset| offset != 3)), true);
+        assert_eq!(reads[97], HoleRead::Next { start: 98 * MIB + 4096, ahead_bytes: 64 * MIB });
     }
 }

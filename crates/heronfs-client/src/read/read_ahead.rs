@@ -9,7 +9,9 @@ use heronfs_exchange::MAX_WINDOW_BLOCKS;
 use heronfs_proto::BootTime;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::access_pattern::{AccessPattern, MAX_PREDICTED_RECORDS, MAX_RUNS, Prediction};
+use super::access_pattern::{
+    AccessPattern, KERNEL_REQUEST_COUNT, MAX_PREDICTED_RECORDS, MAX_RUNS, Prediction,
+};
 use super::extent_producer::ExtentProducer;
 use super::file::PinnedVersion;
 use super::hole_scan::{HoleRead, HoleScan};
@@ -65,21 +67,22 @@ impl ReadAhead {
     }
 
     /// Records a read of `range`, which is in the file and not empty. Returns it if a stream serves it.
-    /// The caller may have skipped the `cached_bytes` before it.
+    /// A caller with a page cache may have skipped the `cached_bytes` before it.
     pub fn record_read(
         &mut self,
         version: &Arc<PinnedVersion>,
         range: Range<u64>,
-        cached_bytes: u64,
+        cached_bytes: Option<u64>,
     ) -> Option<RunRead> {
         let (size, mut window) = (version.entry.size, Window::default());
         if let Some(run) = self.runs.iter().find(|run| run.is_overtaken(&range)) {
             return Some(run.start_read(range, window));
         }
-        // The records of a strided read are predicted exactly.
-        let cached_bytes = if self.pattern.is_strided() { 0 } else { cached_bytes };
+        let ignored_count = cached_bytes.map_or(0, |_| KERNEL_REQUEST_COUNT);
+        let (cached_bytes, get_seek_bytes) =
+            (cached_bytes.unwrap_or(0), || estimate_seek_bytes(version));
         let start =
-            match self.holes.record_read(&range, cached_bytes, || estimate_seek_bytes(version)) {
+            match self.holes.record_read(&range, cached_bytes, &self.pattern, get_seek_bytes) {
                 HoleRead::Other => range.start,
                 HoleRead::Next { start, ahead_bytes } => {
                     window.end = (range.end + ahead_bytes).min(size);
@@ -96,7 +99,7 @@ impl ReadAhead {
             };
         let start = self.runs.iter().find_map(|run| run.skip_to_read(&range)).unwrap_or(start);
         let scan_window = self.scan.record_read(start..range.end, size, BootTime::now());
-        match self.pattern.record_read(start..range.end) {
+        match self.pattern.record_read(start..range.end, ignored_count) {
             Some(Prediction::Run(predicted)) if predicted.start < size => {
                 let end = window.end.max(scan_window.end).max(predicted.end.min(size));
                 window = Window { end, ..scan_window }
