@@ -91,11 +91,15 @@ def test_retry_of_a_failed_close_is_no_acknowledgement(fs, path):
 def test_unanswered_write_has_an_unknown_outcome_and_is_applied_whole_or_never(cluster, directory):
     fs = fsspec.filesystem("heronfs", timeout=5)
     source, destination = f"{directory}/source", f"{directory}/destination"
-    process_ids = cluster.list_peer_process_ids()
-    # The client sends a mutation without a check of the quorum if the index has just answered.
-    fs.pipe_file(source, b"content")
-    with pause_processes(process_ids), pytest.raises(heronfs.OutcomeUnknownError) as failure:
-        fs.mv([source], [destination])
+    # The client sends a mutation only within 1 s of an answer, which a busy host can miss.
+    for _ in range(5):
+        fs.pipe_file(source, b"content")
+        with pause_processes(cluster.list_peer_process_ids()), pytest.raises(OSError) as failure:
+            fs.mv([source], [destination])
+        if failure.type is not heronfs.UnavailableError:
+            break
+        assert fs.find(directory) == [source]
+    assert failure.type is heronfs.OutcomeUnknownError
     assert (failure.value.errno, failure.value.filename) == (errno.EIO, source)
     assert type(pickle.loads(pickle.dumps(failure.value))) is heronfs.OutcomeUnknownError
     entries = fsspec.filesystem("heronfs").ls(directory)
