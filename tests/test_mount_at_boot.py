@@ -93,7 +93,7 @@ def test_fstab_entry_is_mounted_once_and_read_only(
         cat mount/file; findmnt --noheadings --raw --output SOURCE,OPTIONS mount
         touch mount/file || umount mount"""
     source = f"{scheme}/data/{prefix}"
-    result = run_with_fstab(source, "_netdev,ro,nofail,allow_other,x-systemd.automount", script)
+    result = run_with_fstab(source, "_netdev,ro,nofail,allow_other,x-gvfs-hide", script)
     assert result.returncode == 0 and "Read-only file system" in result.stderr, result.stderr
     assert re.fullmatch(rf"content\n{source} ro,\S*allow_other\S*\n", result.stdout)
     wait_for_daemons(tmp_path, 1)
