@@ -28,7 +28,7 @@ of another directory finished at the right path; a source with a space and a com
 | finding | state |
 |---|---|
 | `x-systemd.automount` cannot work. While a mount is pending, `autofs_d_manage` blocks every process outside the automounter's process group. The daemon calls `setsid` before it opens the mount point, and the watchdog probes it from a group of its own. | From the kernel's source; the test kernel has no autofs. The manual no longer recommends it. Both processes would have to stay in the caller's group until the mount is ready. |
-| The daemon keeps the caller's working directory, so that file system stays busy, and its inherited descriptors, such as the lock of `flock FILE heronfs mount --background`. | Open, and in the manual. Relative paths of the options need that directory. |
+| The daemon keeps the caller's working directory, so that file system stays busy, and its inherited descriptors, such as the lock of `flock FILE heronfs mount --background`. | Open. Relative paths of the options need that directory. |
 | After Ctrl-C during the start of `--background`, the daemon still mounts. | Open. A later `setsid` would fix it too. |
 
 The tests failed as they should for each of these mutations: names in the root cached like volumes, no `ELOOP`, a root without its remote path, a root's path that is not

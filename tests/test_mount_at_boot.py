@@ -2,6 +2,7 @@
 
 import os
 import re
+import select
 import shlex
 import shutil
 import socket
@@ -54,6 +55,18 @@ def test_background_mount_fails_like_one_in_the_foreground(environment, tmp_path
     )
     assert (actual.returncode, actual.stderr) == (expected.returncode, expected.stderr)
     assert actual.returncode != 0 and not (tmp_path / "mount").is_mount()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+def test_background_mount_closes_the_descriptors_of_its_caller(environment, tmp_path):
+    reader, writer = os.pipe()
+    argv = [BINARY, "mount", "--background", tmp_path / "mount"]
+    with open(reader, "rb"):
+        with open(writer, "wb"):
+            subprocess.run(argv, env=environment, pass_fds=[writer], check=True, timeout=TIMEOUT_S)
+        is_closed = bool(select.select([reader], [], [], 1)[0])
+    subprocess.run(["fusermount3", "-u", tmp_path / "mount"], check=True)
+    assert is_closed
 
 
 @pytest.fixture
