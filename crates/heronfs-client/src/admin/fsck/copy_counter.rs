@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use heronfs_net::ControlPool;
-use heronfs_proto::control::{Holder, Request};
+use heronfs_proto::control::{Holder, Request, Response};
 use heronfs_proto::index::{Query, Reply};
 use heronfs_proto::{
     BootTime, ChunkBitmap, Contact, MAX_COPIES, MIN_COPIES, PeerId, SegmentHashes, SegmentId,
@@ -17,16 +17,21 @@ use heronfs_proto::{
 use heronfs_routing::EVERY_SEED_RETRY_COUNT;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::admin::PEER_TIMEOUT;
 use crate::error::expect_reply;
 use crate::sequence::select_equal_copies;
 use crate::{Client, Result};
 
-/// Each compared chunk can cost its holder a seek, and it must answer within [`PEER_TIMEOUT`]. The
-/// index also gives the hashes of at most this many blobs at once.
+/// Each compared chunk can cost its holder a seek. The index also gives the hashes of at most this
+/// many blobs at once.
 const MAX_CHUNKS_PER_GROUP: u32 = 128;
+/// A holder that answers probes has this long for each chunk in flight, beyond [`PEER_TIMEOUT`]. On
+/// a cold disk, a chunk can cost a read of its directory, of its inode and of its trailer.
+const CHUNK_READ_TIMEOUT: Duration = Duration::from_millis(500);
+/// The pause before each probe of a holder with a pending call. A probe needs no disk.
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// The bound on the segments whose holders are looked up or asked at once.
 const MAX_CONCURRENT_SEGMENTS: usize = 256;
 /// A peer whose call fails sooner, as with a refused connection, is simply asked each time.
@@ -57,7 +62,7 @@ struct SharedState {
     /// The limit on open files can allow fewer than [`MAX_CONCURRENT_SEGMENTS`].
     max_segment_count: usize,
     segment_permits: Semaphore,
-    /// The peers that have a probe and have not answered it. They delay the check only once.
+    /// The peers with an overdue call or probe. They delay the check only once.
     silent_peers: Mutex<BTreeSet<Contact>>,
     /// One permit for each chunk that a holder may be reading.
     read_permits: Mutex<BTreeMap<Contact, Arc<Semaphore>>>,
@@ -192,35 +197,75 @@ impl CopyCounter {
         if self.0.silent_peers.lock().contains(&holder) {
             return Vec::new();
         }
-        let reply = request_copies(self.client(), holder, segments).await;
-        if reply.is_none() && self.0.silent_peers.lock().insert(holder) {
+        let digests =
+            segments.iter().map(|(id, hashes)| (*id, hashes.compute_digest(ChunkBitmap::MAX)));
+        let (client, request) = (self.client().clone(), Request::CompareCopies(digests.collect()));
+        let mut call = Box::pin(request_copies(client, holder, request));
+        let hung_call = tokio::select! {
+            biased;
+            result = &mut call => match result {
+                CallResult::Reply(response) => {
+                    let get_hashes = |index: usize| segments.get(index).map(|(_, hashes)| *hashes);
+                    return select_equal_copies(*response, get_hashes).unwrap_or_default();
+                }
+                CallResult::ImmediateFailure => return Vec::new(),
+                CallResult::DelayedFailure => None,
+            },
+            is_alive = self.probe_until_overdue(holder, &permits) => is_alive.then_some(call),
+        };
+        if self.0.silent_peers.lock().insert(holder) {
             let (client, state) = (self.client().clone(), Arc::downgrade(&self.0));
             tokio::spawn(async move {
-                while state.strong_count() > 0
-                    && request_copies(&client, holder, &[]).await.is_none()
-                {}
+                // A holder whose disk hangs answers probes, so only the end of its call shows recovery.
+                if let Some(mut call) = hung_call {
+                    while state.strong_count() > 0
+                        && timeout(PEER_TIMEOUT, &mut call).await.is_err()
+                    {}
+                }
+                while state.strong_count() > 0 && !probe_holder(&client, holder).await {}
                 state.upgrade().map(|state| state.silent_peers.lock().remove(&holder))
             });
         }
-        reply.unwrap_or_default()
+        Vec::new()
+    }
+
+    /// Returns `false` once `holder` misses a probe, or `true` once it has had [`CHUNK_READ_TIMEOUT`]
+    /// for each of its acquired `read_permits`. Concurrent calls share its disk.
+    async fn probe_until_overdue(&self, holder: Contact, read_permits: &Semaphore) -> bool {
+        let (start, mut max_chunk_count) = (BootTime::now(), 0);
+        loop {
+            let chunk_count = MAX_CHUNKS_PER_GROUP - read_permits.available_permits() as u32;
+            max_chunk_count = chunk_count.max(max_chunk_count);
+            if BootTime::now() - start >= PEER_TIMEOUT + CHUNK_READ_TIMEOUT * max_chunk_count {
+                return true;
+            }
+            sleep(PROBE_INTERVAL).await;
+            if !probe_holder(self.client(), holder).await {
+                return false;
+            }
+        }
     }
 }
 
-/// Returns the chunks that `holder` confirms with the expected hashes of `segments`, or `None` if the
-/// call failed only after a long wait.
-async fn request_copies(
-    client: &Client,
-    holder: Contact,
-    segments: &[(SegmentId, &SegmentHashes)],
-) -> Option<Vec<ChunkBitmap>> {
-    let digests =
-        segments.iter().map(|(id, hashes)| (*id, hashes.compute_digest(ChunkBitmap::MAX)));
-    let request = Request::CompareCopies(digests.collect());
+enum CallResult {
+    Reply(Box<Response>),
+    /// The call failed within [`MIN_SILENCE`].
+    ImmediateFailure,
+    DelayedFailure,
+}
+
+async fn request_copies(client: Client, holder: Contact, request: Request) -> CallResult {
     let start = BootTime::now();
-    let result =
-        timeout(PEER_TIMEOUT, client.create_call_driver().confirm_copies(holder, request)).await;
-    let response = result.ok().and_then(|result| result.ok());
-    let get_hashes = |index: usize| segments.get(index).map(|(_, hashes)| *hashes);
-    let bitmaps = response.and_then(|response| select_equal_copies(response, get_hashes));
-    bitmaps.or((BootTime::now() - start < MIN_SILENCE).then(Vec::new))
+    match client.create_call_driver().confirm_copies(holder, request).await {
+        Ok(response) => CallResult::Reply(Box::new(response)),
+        Err(_) if BootTime::now() - start < MIN_SILENCE => CallResult::ImmediateFailure,
+        Err(_) => CallResult::DelayedFailure,
+    }
+}
+
+/// Returns whether a call without segments gets a reply within [`PEER_TIMEOUT`], or fails immediately.
+async fn probe_holder(client: &Client, holder: Contact) -> bool {
+    let call = request_copies(client.clone(), holder, Request::CompareCopies(Vec::new()));
+    let result = timeout(PEER_TIMEOUT, call).await;
+    matches!(result, Ok(CallResult::Reply(_) | CallResult::ImmediateFailure))
 }
