@@ -87,3 +87,40 @@ At equal links (`testbed/transfers SCENARIO --chunk-size 1MiB --link-mbit 50 --s
 - **A stream of unknown length** gets no choice of its blob, and its last segments open late, when the fewest spares are idle. One writer's pipe and mount were not changed.
 - **Processor time** (`benchmark-cpu 'write_*'` and `perf`, on 3 shared cores). `put` is probably bound by the 2 bulk workers of the holder that is in all 4 chains: 1.2 core-s/GB, of which a seventh zeroes new slabs.
   The mount is bound by its synchronous `write`: the caller takes 0.9 core-s/GB and the session thread 0.9, in turn, which permits 0.54 GB/s. Neither was changed, because 3 cores cannot show a gain.
+
+## Independent test
+
+Real processes on 5 shared cores, at a load average of 80 to 350.
+
+**One fault, fixed.** With one of 4 always-on holders paused, `put --timeout 3s` failed although 5 holders had the chunk. The wait for a tier now counts as progress once a chunk has 3 copies, and that write takes 6 to 7 s.
+With fewer copies it still counts toward the timeout (from reading). A synchronous `Abandon` under a quota was removed: `Begin` checks the quota, but reserves nothing.
+
+| tried, among 40 peers with 14 always on unless stated | result (measured) |
+|---|---|
+| 6 writers under a quota for exactly 4 files, with and without retention | 4 succeed. No upload stays pending, and no byte reserved. |
+| A writer is killed in mid-upload | 1 pending upload, with the reservation of one file |
+| 12 concurrent writers | 4% of the chunks have 7 or 8 copies. All had 6 at the next count, under a minute later. |
+| `put`, a pipe, the mount and S3 multipart at once, while 2 always-on peers pause or die, or 17 others pause | No failure or wrong byte. At most 7.6 s, against 3 s without a fault. |
+| 12 peers of 0.2.0 beside 12 new ones, with both clients | No choice of a blob, no failed connection, and 6 copies |
+| 12 peers, 4 always on, one of which powers off | 16.8 s instead of 12.5 at e0809f96: one grace period |
+| The same, and one has 5% of its link | The write runs at that rate, as before: a slowdown of 18, against 19. |
+| The tests without the load queries, and without the grace period | 2 and 1 of them fail. |
+
+From reading only: a holder that overstates its load is avoided, or gets at most 3 times the tolerance for lag. One that understates it attracts one copy of a segment. The choice adds 7 pending uploads of 262,144,
+for 10 minutes if the writer dies during it.
+
+**One writer** (`testbed/transfers put --peer-count 40 --client-link-factor 4 --chunk-size 1MiB --size-mib 256`, alternating, each run on a new ring):
+
+| slowdown (measured) | e0809f96 | now |
+|---|---|---|
+| `put`, 35% always on, 25 Mbit/s; 50 Mbit/s | 2.04, 2.37, 2.22; 2.29, 2.12 | 2.36, 2.17, 2.67; 2.25, 2.18, 2.20 |
+| The mount, likewise | 2.15, 2.33, 2.30; 2.29, 2.60 | 2.45, 2.21, 2.87; 2.34, 2.57, 2.36 |
+| A pipe, 25 Mbit/s | 2.26, 2.42, 2.05 | 2.07, 2.27, 2.24 |
+| `put` without tiers, 50 Mbit/s, at a load average of 350 | 1.04, 1.04, 1.05 | **1.18, 2.05, 1.07** |
+
+With tiers, 16 copies share 14 peers, so those rows cannot show a small loss. The last row may be one. A slowdown of 2 fits two chains on one holder, and a load reply that is late by 30 ms beyond twice the median
+counts as 8 chains, so a writer can prefer a holder of its own other chain to an idle one. That cause is a guess: the run was not traced.
+
+**The mount.** 16 segments at 10 times a holder's link among 160 peers, with chunks and links scaled by 1/16, had 1.42, and `put` 1.34 (one run each, and no holder had two chains).
+The mount's last four segments stored their first chunk after 3 to 6 s, because a stream opens a segment only once its input has reached it. They then took about 19 s each, like the others, and ended alone.
+The link's time was 18 s. With `put`, 13 segments ended after 17 s, and 3 after 20 s or more.
