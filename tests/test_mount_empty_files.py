@@ -1,20 +1,28 @@
-"""The `close` of a file that was only truncated, while the host starts threads and processes."""
+"""The `close` of a file that was only truncated, beside other threads and processes."""
 
 import errno
 import os
+import select
 import subprocess
-from contextlib import ExitStack
+import sys
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
 from threading import Thread
 
 import pytest
 
-from local_cluster import pause_processes
+from local_cluster import BINARY, pause_processes, wait_until
 from lock_helpers import LockProcess
 from mount_helpers import expect_errno
 from test_known_issues import check_equal, expect_failure
 
 # Release 0.2.0 searched 1,024 process IDs and descriptors for a duplicate.
 STEP_COUNT = 2000
+# A daemon with this prefix sees only the descriptors of processes that have it too.
+WITHOUT_TRACING = ["setpriv", "--bounding-set=-sys_ptrace", "--inh-caps=-all"]
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="a mount of `/proc` needs root")
 
 
 def run_threads() -> None:
@@ -59,3 +67,120 @@ def test_close_acknowledges_the_truncation_of_a_hidden_process(cluster, isolated
             is_early = process.has_result(3)
         assert process.receive_result() is None
     check_equal(is_early, False)
+
+
+def test_close_in_a_child_commits_no_truncation_of_a_thread_that_has_ended(directory):
+    directory.write_remote("file", b"old")
+    with ThreadPoolExecutor(1) as pool:
+        file = pool.submit(open, directory / "file", "wb").result()
+    with file:
+        subprocess.run(["true"], check=True)
+        assert directory.read_remote("file") == b"old"
+        file.write(b"new")
+    assert directory.list_version_sizes("file") == [3, 3]
+
+
+def test_close_commits_no_truncation_of_a_child_whose_main_thread_has_ended(directory):
+    script = """
+import ctypes, os, threading
+threading.Thread(target=lambda: os.write(1, os.read(0, 3)) and os._exit(0)).start()
+ctypes.CDLL(None).pthread_exit(None)
+"""
+    directory.write_remote("file", b"old")
+    with open(directory / "file", "wb") as file:
+        child = subprocess.Popen([sys.executable, "-c", script], stdin=subprocess.PIPE, stdout=file)
+        status = Path(f"/proc/{child.pid}/status")
+        wait_until(lambda: "zombie" in status.read_text(), "the end of the main thread")
+    with child:
+        assert directory.read_remote("file") == b"old"
+        child.communicate(b"new")
+    assert directory.list_version_sizes("file") == [3, 3]
+
+
+@contextmanager
+def mount_without_tracing(cluster, mount_point: Path, hidepid: str) -> Iterator[Path]:
+    """Yield the volume of a daemon that sees other processes as one without root does."""
+    script = f'mount -t proc -o hidepid={hidepid} proc /proc && exec "$@"'
+    argv = ["unshare", "--mount", "sh", "-c", script, "sh", *WITHOUT_TRACING]
+    with subprocess.Popen([*argv, BINARY, "mount", mount_point], env=cluster.environment) as daemon:
+        try:
+            volume = Path(f"/proc/{daemon.pid}/root{mount_point}/data")
+            wait_until(volume.exists, "the mount")
+            yield volume
+        finally:
+            daemon.terminate()
+
+
+@needs_root
+@pytest.mark.parametrize("hidepid", ["off", "ptraceable"])
+def test_redirection_of_a_hidden_job_commits_no_empty_version(
+    cluster, directory, prefix, tmp_path, hidepid
+):
+    directory.write_remote("file", b"old")
+    with mount_without_tracing(cluster, tmp_path, hidepid) as volume:
+        subprocess.run(["sh", "-c", 'printf new > "$0"', volume / prefix / "file"], check=True)
+    assert directory.list_version_sizes("file") == [3, 3]
+
+
+HIDDEN_CHILD_SCRIPT = """
+import ctypes, os, sys
+PR_SET_DUMPABLE = 4
+descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_TRUNC)
+reader, writer = os.pipe()
+if not (child_id := os.fork()):
+    if sys.argv[2] == "orphan" and os.fork():
+        os._exit(0)
+    ctypes.CDLL(None).prctl(PR_SET_DUMPABLE, 0, 0, 0, 0)
+    os.write(writer, b"x")
+    os.write(descriptor, os.read(0, 3))
+    os.close(descriptor)
+    os._exit(0)
+os.read(reader, 1)
+if sys.argv[2] == "orphan":
+    os.waitpid(child_id, 0)
+os.close(descriptor)
+print("closed", flush=True)
+"""
+hidden_orphan = expect_failure(reason="a hidden process counts only if it is a descendant")
+
+
+@needs_root
+@pytest.mark.parametrize("relation", ["child", pytest.param("orphan", marks=hidden_orphan)])
+def test_close_commits_no_truncation_while_a_hidden_process_has_a_duplicate(
+    cluster, directory, prefix, tmp_path, relation
+):
+    directory.write_remote("file", b"old")
+    with mount_without_tracing(cluster, tmp_path, "off") as volume:
+        argv = [sys.executable, "-c", HIDDEN_CHILD_SCRIPT, volume / prefix / "file", relation]
+        pipe = subprocess.PIPE
+        with subprocess.Popen([*WITHOUT_TRACING, *argv], stdin=pipe, stdout=pipe) as job:
+            assert job.stdout.readline() == b"closed\n"
+            content = directory.read_remote("file")
+            job.communicate(b"new")
+    assert directory.read_remote("file") == b"new"
+    check_equal(content, b"old")
+
+
+@needs_root
+def test_close_acknowledges_a_truncation_beside_an_unrelated_hidden_process(
+    cluster, directory, prefix, tmp_path
+):
+    script = """
+import os, sys
+descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_TRUNC)
+print("opened")
+input()
+os.close(descriptor)
+print("closed")
+"""
+    directory.write_remote("file", b"old")
+    with mount_without_tracing(cluster, tmp_path, "off") as volume:
+        argv = [*WITHOUT_TRACING, sys.executable, "-uc", script, volume / prefix / "file"]
+        with subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as job:
+            assert job.stdout.readline() == b"opened\n"
+            with LockProcess(), pause_processes(cluster.list_peer_process_ids()):
+                job.stdin.write(b"\n")
+                job.stdin.flush()
+                assert not select.select([job.stdout], [], [], 2)[0]
+            assert job.stdout.readline() == b"closed\n"
+    assert directory.read_remote("file") == b""

@@ -175,7 +175,7 @@ impl FileSystem {
             // Only a reader needs the progress of the thread.
             let measured_id = if locked.lock_state().has_readers() { thread_id } else { 0 };
             opener = Some((
-                self.processes.describe_opener(thread_id),
+                self.processes.describe_opener(thread_id, process_id),
                 self.processes.measure_progress(measured_id),
             ));
         }

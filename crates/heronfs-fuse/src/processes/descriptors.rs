@@ -9,6 +9,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use rustix::fs::{AtFlags, CWD, OFlags, StatxFlags, statx};
+use rustix::io::Errno;
+use rustix::process::{Pid, test_kill_process};
 use tokio::task::spawn_blocking;
 
 use super::{ProcessTable, parse_field, read_text};
@@ -23,6 +25,8 @@ const MAX_PASS_COUNT: usize = 4;
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Opener {
     pub thread_id: u32,
+    /// The descriptor outlasts the thread that has opened it.
+    process_id: u32,
     last_process_id: Option<u32>,
 }
 
@@ -36,10 +40,19 @@ fn iter_paths(directory: Option<PathBuf>) -> impl Iterator<Item = PathBuf> {
     directory.into_iter().flat_map(fs::read_dir).flatten().flatten().map(|entry| entry.path())
 }
 
+fn iter_ids(directory: Option<PathBuf>) -> impl Iterator<Item = u32> {
+    iter_paths(directory).filter_map(|path| path.file_name()?.to_str()?.parse().ok())
+}
+
+/// With `hidepid`, `/proc` lacks threads that exist.
+fn has_ended(thread_id: u32) -> bool {
+    let id = thread_id.try_into().ok().and_then(Pid::from_raw);
+    id.is_some_and(|id| test_kill_process(id) == Err(Errno::SRCH))
+}
+
 impl ProcessTable {
     pub(crate) fn iter_process_ids(self) -> impl Iterator<Item = u32> {
-        let paths = iter_paths(self.root.map(Path::to_owned));
-        paths.filter_map(|path| path.file_name()?.to_str()?.parse().ok())
+        iter_ids(self.root.map(Path::to_owned))
     }
 
     /// Returns the inode number of each visible descriptor of `thread_id`.
@@ -52,9 +65,9 @@ impl ProcessTable {
         read_inode_number(self.build_path(thread_id, "cwd")?)
     }
 
-    /// Describes an `open` by `thread_id` that has not returned yet.
-    pub(crate) fn describe_opener(self, thread_id: u32) -> Opener {
-        Opener { thread_id, last_process_id: self.find_last_process_id() }
+    /// Describes an `open` by `thread_id` that has not returned yet. `process_id` is 0 if unknown.
+    pub(crate) fn describe_opener(self, thread_id: u32, process_id: u32) -> Opener {
+        Opener { thread_id, process_id, last_process_id: self.find_last_process_id() }
     }
 
     /// Returns the ID of the youngest process or thread.
@@ -98,7 +111,7 @@ struct DescriptorSearch {
 impl DescriptorSearch {
     fn search_processes(&self, opener: Opener, closer_id: u32) -> Option<bool> {
         if self.search_process(closer_id)?
-            || (opener.thread_id != closer_id && self.search_process(opener.thread_id)?)
+            || (opener.thread_id != closer_id && self.search_process(opener.process_id)?)
         {
             return Some(true);
         }
@@ -113,7 +126,7 @@ impl DescriptorSearch {
                 match self.search_process(id) {
                     Some(false) => {}
                     // Other users start processes too, whose descriptors are hidden.
-                    None if !self.is_descendant(id, [opener.thread_id, closer_id]) => {}
+                    None if !self.is_descendant(id, [opener.process_id, closer_id]) => {}
                     result => return result,
                 }
             }
@@ -129,13 +142,25 @@ impl DescriptorSearch {
         ancestry.into_iter().any(|id| ancestor_ids.contains(&Some(id)))
     }
 
-    /// This reads `fdinfo`, which unlike `fd` causes no request to the mount.
     fn search_process(&self, process_id: u32) -> Option<bool> {
+        let path = self.processes.build_path(process_id, "fdinfo");
+        // A main thread that has ended shows no descriptors, although the other threads have them.
+        if iter_paths(path).next().is_none() {
+            let mut thread_ids = iter_ids(self.processes.build_path(process_id, "task"));
+            if thread_ids.any(|id| self.search_thread(id) == Some(true)) {
+                return Some(true);
+            }
+        }
+        self.search_thread(process_id)
+    }
+
+    /// This reads `fdinfo`, which unlike `fd` causes no request to the mount.
+    fn search_thread(&self, thread_id: u32) -> Option<bool> {
         for _ in 0..MAX_PASS_COUNT {
             self.read_count.fetch_add(1, Relaxed);
-            let descriptors = match fs::read_dir(self.processes.build_path(process_id, "fdinfo")?) {
+            let descriptors = match fs::read_dir(self.processes.build_path(thread_id, "fdinfo")?) {
                 Ok(descriptors) => descriptors,
-                Err(error) => return (error.kind() == ErrorKind::NotFound).then_some(false),
+                Err(_) => return has_ended(thread_id).then_some(false),
             };
             let mut is_complete = true;
             for descriptor in descriptors {

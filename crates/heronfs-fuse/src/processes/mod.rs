@@ -164,7 +164,7 @@ mod tests {
             assert_eq!(table.has_supplementary_group(id, 0), None);
             assert_eq!(table.has_any_capability(id, CapabilitySet::all(), (0, 0)), None);
             assert_eq!(table.find_working_directory(id), None);
-            assert_eq!(table.has_duplicate(table.describe_opener(id), id, 1).await, None);
+            assert_eq!(table.has_duplicate(table.describe_opener(id, id), id, 1).await, None);
             assert!(!table.is_exiting(id) && table.iter_open_inodes(id).next().is_none());
             assert!(!table.is_waiting_for_processor(table.measure_progress(id)));
         }
