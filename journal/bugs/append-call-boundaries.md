@@ -57,3 +57,9 @@ For any other cycle, the commit fails after 4 timeouts, and the draft becomes a 
 | Wait for a proof, or fail | On a lazily unmounted file system, the `close` of one writer of a shared log would block until every other has closed it too. |
 
 The last four were not built. `test_append_on_a_covered_mount_is_not_split` is an expected failure.
+
+## Independent test
+
+A model that wrote none of the overflow found that `sync MOUNTPOINT` succeeded while bytes were only in memory. The checkpoint of an open draft wrote them first,
+but that of a draft whose commit had started synced only its record, and an overflow always starts a commit. After a kill of the daemon, the next mount kept a recovery file without them.
+That checkpoint now writes and syncs the bytes too, or fails with `ENOSPC`. Both cases of `test_sync_of_the_mount_point_does_not_succeed_with_an_append_in_memory` failed before.

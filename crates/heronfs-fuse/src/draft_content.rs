@@ -110,6 +110,11 @@ impl SharedLayout {
         self.file.get().map_or(Ok(()), |file| file.flush_write().map(drop))
     }
 
+    /// Like [`Self::flush_write`], and those bytes then outlast a power cut.
+    pub(crate) fn sync_writes(&self) -> io::Result<()> {
+        self.file.get().map_or(Ok(()), |file| file.flush_write()?.sync_data())
+    }
+
     /// Returns the layout of the first `length` bytes, without checksums.
     pub(crate) fn get_layout(&self, length: u64) -> ContentLayout {
         let (mut ranges, (base_version, base_length)) =

@@ -160,6 +160,7 @@ impl FileSystem {
             return record.remove_checkpoint();
         }
         if record.has_started_commit() {
+            layout.sync_writes()?;
             return record.sync_commit();
         }
         let started_at = BootTime::now();
