@@ -130,11 +130,16 @@ def has_left_call(caller: LockProcess) -> bool:
 
 
 @pytest.fixture
-def killed_close(tmp_path):
+def small_cluster(tmp_path):
+    with start_cluster(tmp_path / "cluster", 3) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def killed_close(small_cluster, tmp_path):
     """A volume, a process factory, and a context in which the `close` of a killed job runs."""
-    volume = tmp_path / "mount/data"
+    cluster, volume = small_cluster, tmp_path / "mount/data"
     with ExitStack() as stack:
-        cluster = stack.enter_context(start_cluster(tmp_path / "cluster", 3))
         # Only the end of the daemon releases a process from a deadlocked mount.
         processes = stack.enter_context(ExitStack())
         daemon = stack.enter_context(cluster.start_mount(tmp_path / "mount", "--timeout", 10))
@@ -195,3 +200,35 @@ def test_truncation_does_not_block_the_writeback_of_a_killed_unlock(killed_close
     check_equal(caller.has_result(timeout_s), True)
     assert caller.receive_result() is None
     assert path.read_bytes() == b"nl"
+
+
+@pytest.mark.parametrize("call", ["rename", "unlink", "truncate"])
+def test_change_that_is_killed_while_it_waits_has_no_effect(killed_close, call):
+    volume, start_process, block_killed_close = killed_close
+    contents = {volume / "source": b"source", volume / "destination": b"destination"}
+    for path, content in contents.items():
+        path.write_bytes(content)
+    arguments = {"rename": [str(volume / "destination")], "unlink": [], "truncate": [1]}[call]
+    with block_killed_close():
+        kill_blocked_call(start_process(), call, str(volume / "source"), *arguments)
+    (volume / "later").mkdir()
+    assert {path: path.read_bytes() for path in contents} == contents
+
+
+def test_lock_of_a_holder_that_is_killed_in_fsync_follows_its_data(
+    small_cluster, killed_close, tmp_path
+):
+    volume, start_process, block_killed_close = killed_close
+    holder, next_holder = start_process(), start_process()
+    (volume / "file").write_bytes(b"old")
+    with small_cluster.start_mount(tmp_path / "second"):
+        lock, file = holder.open_file(volume / "lock"), holder.open_file(volume / "file")
+        assert holder.run_call("set_lock", lock, "flock", "EX") is None
+        assert holder.run_call("write", file, b"new") == 3
+        next_lock = next_holder.open_file(tmp_path / "second/data/lock")
+        next_holder.start_call("wait_for_lock", next_lock, "flock", "EX")
+        with block_killed_close():
+            kill_blocked_call(holder, "fsync", file)
+        assert next_holder.receive_result() is None
+        assert small_cluster.run("cat", "/data/file").stdout == b"new"
+        assert next_holder.run_call("close", next_lock) is None

@@ -18,3 +18,9 @@
 - **Rejected, by reasoning:** a release that waits only for the changes which began before it. The release of the next holder still waits for the change,
   and has the mutex that the killed unlock needs. A timeout on each wait would let a killed holder's change follow the next grant.
 - **Cost:** the third case stalls the mount's changes for `--timeout`.
+
+## Independent test
+
+A model that wrote none of the fix found no fault. From reading, each wait that a kill ends precedes the first effect of its request, and no flush or unlock can be abandoned.
+`test_change_that_is_killed_while_it_waits_has_no_effect` checks `rename`, `unlink` and `truncate`. `test_lock_of_a_holder_that_is_killed_in_fsync_follows_its_data`
+checks that the next holder, on another mount, finds the writes of an abandoned `fsync`.

@@ -320,6 +320,31 @@ mod tests {
         assert_eq!(write_chunk(&other.disk, b"a").await, Ok(()));
     }
 
+    #[tokio::test]
+    async fn failed_or_canceled_write_does_not_refuse_other_content() {
+        let runtime = tokio::runtime::Handle::current();
+        let (_directory, plane, _commands) = DataPlane::create_for_test(&runtime);
+        let blob_id = BlobId { volume_id: VolumeId(1), epoch: 0, sequence: 1 };
+        let chunk_id = ChunkId { blob_id, index: 0 };
+        let write_chunk = |data: &'static [u8], hashed_data: &[u8]| {
+            let block_hashes = hash_blocks(ChunkSize::DEFAULT, 0, hashed_data);
+            let chunks = vec![VerifiedChunk { chunk_id, pieces: vec![data.into()], block_hashes }];
+            plane.write_chunks(&plane.disk, DiskClass::Upload, chunks)
+        };
+        assert_eq!(write_chunk(b"", b"a").await.1, Err(UploadFailure::Disk));
+        assert_eq!(write_chunk(b"b", b"b").await.1, Ok(()));
+        // The disk job continues after its future is dropped.
+        futures::FutureExt::now_or_never(write_chunk(b"b", b"b"));
+        let wait = async {
+            while plane.writes.start_write(chunk_id, heronfs_proto::Hash([0; 32])).is_none() {
+                tokio::task::yield_now().await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(60), wait).await.unwrap();
+        assert!(plane.disk.store().delete_chunk(chunk_id).unwrap());
+        assert_eq!(write_chunk(b"c", b"c").await.1, Ok(()));
+    }
+
     #[test]
     fn withdrawal_after_an_io_error_keeps_the_file() {
         let (directory, chunk_size) = (tempfile::tempdir().unwrap(), ChunkSize::MAX);
