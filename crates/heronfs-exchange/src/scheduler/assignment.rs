@@ -193,8 +193,7 @@ impl Scheduler {
             let run = first..aligned + run_length;
             let length = run.take_while(is_eligible).count() as u32;
             self.request_blocks(now, source_id, blob_id, first..first + length);
-            let stream = self.streams.get_mut(&ranking.stream_id).expect("it was found above");
-            self.budget.charge_stream(stream, length);
+            self.charge_streams(ranking.stream_id, blob_id, first..first + length);
             ranking.candidates.push(Candidate { is_exact: false, ..candidate });
             return true;
         }

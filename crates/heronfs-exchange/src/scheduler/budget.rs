@@ -4,11 +4,13 @@
 //! that many times its time on the link, which sets the memory for the blocks that arrive meanwhile,
 //! and how far ahead the segments must be known.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use heronfs_proto::{BootTime, CHUNKS_PER_SEGMENT};
+use heronfs_proto::{BlobId, BootTime, CHUNKS_PER_SEGMENT};
 
 use super::Scheduler;
+use super::fetch::Fetch;
 use super::stream::{Stream, StreamId};
 
 /// A consumer permits at most this much read-ahead: 4 GiB.
@@ -87,8 +89,8 @@ impl Budget {
         self.active_count = self.active_count.saturating_sub(1);
     }
 
-    /// Records that `stream` has requested `block_count` blocks.
-    pub fn charge_stream(&mut self, stream: &mut Stream, block_count: u32) {
+    /// Records that `block_count` blocks have been requested for `stream`.
+    fn charge_stream(&mut self, stream: &mut Stream, block_count: u32) {
         if stream.is_long {
             self.share_position += f64::from(block_count) / self.active_count.max(1) as f64;
             let (position, max_lag) = (self.share_position as u64, MAX_SHARE_LAG_BLOCKS);
@@ -122,6 +124,31 @@ impl Scheduler {
             let positions = self.streams.values().map(|stream| stream.share_position);
             let position = positions.fold(self.budget.share_position as u64, u64::max);
             self.streams.entry(stream_id).and_modify(|stream| stream.share_position = position);
+        }
+    }
+
+    /// Charges the `blocks` that the stream `requester_id` has requested to it, and to the other streams
+    /// that need them, so that streams with the same read-ahead take one share of the link together.
+    /// A stream that needs an earlier block than the requester is exempt, or that block's request would wait.
+    pub(super) fn charge_streams(
+        &mut self,
+        requester_id: StreamId,
+        blob_id: BlobId,
+        blocks: Range<u32>,
+    ) {
+        let requester = self.streams.get_mut(&requester_id).expect("the caller found the stream");
+        self.budget.charge_stream(requester, blocks.len() as u32);
+        for stream_id in self.blobs[&blob_id].stream_ids.iter().filter(|&&id| id != requester_id) {
+            let Some(stream) = self.streams.get(stream_id) else { continue };
+            let counts = stream.iter_fetches(blob_id).map(|it| it.needed.count_range(&blocks));
+            let Some(block_count @ 1..) = counts.max() else { continue };
+            let find_first_index = |stream: &Stream| {
+                stream.iter_fetches(blob_id).filter_map(Fetch::find_first_needed_index).min()
+            };
+            if find_first_index(stream) >= find_first_index(&self.streams[&requester_id]) {
+                let stream = self.streams.get_mut(stream_id).expect("it was found above");
+                self.budget.charge_stream(stream, block_count);
+            }
         }
     }
 
@@ -241,7 +268,7 @@ impl Scheduler {
 #[cfg(test)]
 mod tests {
     use bytes::Bytes;
-    use heronfs_proto::{BLOCK_BYTES, BlobId, ChunkSize, VolumeId};
+    use heronfs_proto::{BLOCK_BYTES, ChunkSize, VolumeId};
 
     use super::*;
     use crate::{Block, BlockId, BlockProvider};

@@ -1,6 +1,7 @@
 //! Scenario tests of the scheduler in virtual time, against holders that follow a script.
 
 mod loads;
+mod shares;
 pub(super) mod stalls;
 
 use std::net::SocketAddr;
