@@ -85,6 +85,29 @@ A smaller one of 28 hosts with 3 jobs does not reproduce that tail (1.11), so it
 With stalling holders or beside slow readers, the slowest reads have one segment with 2 holders, or with 3 that others use too. An unstriped file loses 0.05 to 0.1 while a consumer of 4 times
 the link's rate takes what the last segments left in memory.
 
+## Two jobs of one mount that read one file
+
+On 4,000 real peers, three of the five slowest hosts had 4 jobs on one mount, two of which read one file. That file took 56 to 60% of the link, and the other two jobs 18 to 19% each.
+The profiles show about 4 to 7 overlapping streams of that file at a time, most of which last 3 to 6 s. A request was charged only to the stream that made it, so each of them had a share, and all received the block.
+
+| option | result |
+|---|---|
+| One share for each blob (not built) | Jobs at distant parts of a file would divide one share. |
+| Charge every stream that needs the block | A stream behind another got 8 of its first 64 blocks in a scheduler test that requires 16: the other's requests used up its share. |
+| **The same, except a stream that needs an earlier block than the requester** | Chosen. Beside 4 identical streams, a fifth gets half of the link instead of 20%. |
+
+Measured on a saturated machine: 6 peers, loopback limited to 240 Mbit/s, 4 jobs on one mount. Each cell has the MiB that the jobs read in 10 s; an equal share is about 70. The last two jobs have files of their own.
+
+| the first two jobs read one file | before | after |
+|---|---|---|
+| 0.5 s apart | 160, 160, **60, 60** | 80, 80, **86, 73** |
+| The same again | 124, 124, **67, 61** | 104, 104, **104, 89** |
+| 4 s apart | 149, 171, **68, 65** | 97, 111, **85, 85** |
+| 320 MiB apart | 84, 38, 79, 91 | 80, 39, 83, 84 |
+
+The job that starts at 320 MiB gets about half a share with and without the change; the cause is unknown. Simulated, the p50, p90 and p99 of `popular-jobs` went from 0.90, 1.03, 1.10 to 0.81, 1.00, 1.05.
+No run at full size has the change. Overlapping streams still have a part of the memory and of the loads each.
+
 ## Holders before readers: built twice, not kept
 
 In [the run at full size](time-budget.md), other readers supplied 52% of the bytes while the holders were over 80% idle. The plan was to take from a reader only what the holders cannot supply.
