@@ -541,3 +541,16 @@ also a failed read in a mass shutdown. No defect was planted for the library and
 | An upload with 1 always-on copy | It was acknowledged while the hosts returned from the power cut of all. | That fault excuses the placement. |
 
 Not covered: more than 28 peers, so few guests; striped files at the default chunk size; a mount or an S3 endpoint of 0.2.0; quotas and full clusters under faults; clock steps; the fixed sequences of `audit scenarios`.
+
+## Review of the changes to the checkers
+
+A model that wrote none of them compared them with the guarantees.
+
+| change | result |
+|---|---|
+| The editor calls `fsync` for a file without writes | Reverted, because it hid the false acknowledgement of a truncation. Without it, 2 runs of `audit run` and 1 of `audit hosts`, with 60 to 120 s of faults, had no violation. |
+| A substituted cache file has no marker | As strict: its source keeps the marker. |
+| The stable period starts after the absence timeout | It gives the copies 45 s more to converge, and the samples of the drops continue meanwhile. |
+| The power cut of all hosts excuses the placement | As strict as the guarantees, which promise no tiers. No other fault of `audit campus` has that effect. |
+
+An upload that overlaps that power cut is also excused from its count of 3 copies, because the disks can be unmounted during the count. Only its download checks it.

@@ -87,6 +87,7 @@ A model that wrote none of this code read it, and ran it as separate processes.
 and the second replaced the first after that was reported as stored. A lying holder has the writer's capability and gets the chunk at the same time as the others, so it could do that to every true copy.
 Release 0.2.0 has the same race, but the confirmation would have seen most such replacements, and the direct replies see none. With real peers, two uploaders and 16 chunks, a reported chunk was replaced in 3 of 3 runs.
 A write now registers its hash before the comparison, and one with another hash is refused until it has ended. With several disks, a write is also refused if another disk has got the chunk since its own was selected.
+A second model reviewed that fix: the disk job owns the registration, so it ends with a failed or canceled write, as `failed_or_canceled_write_does_not_refuse_other_content` checks.
 
 | experiment (measured) | result |
 |---|---|

@@ -45,12 +45,10 @@ def apply_step(content: bytearray, step: Step, source: bytes) -> None:
 
 def run_steps(path: str, flags: int, source_path: str, models: list[tuple[Step, bytes]]) -> None:
     """Each step comes with the content that is expected after it."""
-    has_written = False
     with open_descriptor(path, flags) as descriptor:
         for (call, offset, data), expected in models:
             if call == "write":
                 assert os.pwrite(descriptor, data, offset) == len(data)
-                has_written = has_written or bool(data)
             elif call == "truncate":
                 os.ftruncate(descriptor, offset)
             elif call == "copy":
@@ -58,14 +56,10 @@ def run_steps(path: str, flags: int, source_path: str, models: list[tuple[Step, 
                     while (size := os.fstat(descriptor).st_size) < len(expected):
                         if not os.copy_file_range(source, descriptor, offset - size, size, size):
                             break
-                        has_written = True
             elif read_descriptor(descriptor, 0, 1 << 40) != expected:
                 raise RequestError("invalid", "the descriptor does not return its own writes")
             if (size := os.fstat(descriptor).st_size) != len(expected):
                 raise RequestError("invalid", f"st_size is {size}, expected {len(expected)}")
-        if not has_written:
-            # The `close` of a file that was only created or truncated may acknowledge nothing.
-            os.fsync(descriptor)
 
 
 class Editor:
