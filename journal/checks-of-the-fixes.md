@@ -63,6 +63,24 @@ They came from reading the code and from scenarios.
 | 97 rounds of forced recoveries on 5 to 12 peers | 4e69b98 to 0a11d4b | No violation. One more run lost a file after a recovery in a partition. That was [the documented loss](bugs/write-after-partition-reaches-old-leader.md) before the two sides meet. |
 | 20 of 100 peers off and back under writes to 30 volumes: at random, with 5 voters of a volume, with 7 of the root index, and in a power cut of the rest | f5989a7, 5d312fa1 | No file was lost. While they were off, 1 to 8 volumes refused writes; all accepted them within 11 s of their return. |
 
+## The reproductions of earlier bugs (measured, on 5cea9285)
+
+147 of 158 black-box scripts passed at their first run, on 5 cores under a load average of 60 to 220. The others:
+
+| script | cause | result afterwards |
+|---|---|---|
+| A lock on a directory; `sync -f`; `mv` between mounts | Known issues. | |
+| Ten concurrent uploads beside busy loops | The known surplus: 48 of 320 chunks had 7 to 9 copies, and none 3 s after the uploads. | No surplus in 3 runs at real-time priority. |
+| A wiped peer with 2,000 volumes | `volume create` exited with 5 from about the 1,670th volume, on the debug build beside 8 other scripts. | Passed on the release build, in 243 s of CPU time; 0.2.0, with LTO, took 154 s. |
+| `undelete` after an upgrade | It needs a build of 8004884. | Passed with one. |
+| `sync FILE` after a refused commit | The write itself now gets `EDQUOT`. | Passed with the quota lowered between the write and the close. |
+| A lookup after an outage | A directory lease answers the first `stat`. | Passed after a wait of 1.5 s. |
+| An unusable access key | It took a peer's "is ready" for the endpoint's. | Passed with the endpoint's line. |
+| Restored voters | It searched the disks for plaintext. | Passed with a comparison of the ciphertext copies, and a read. |
+| A dead flag after a forced recovery | It counted the empty `.partial` files as chunks. | Passed without them. |
+
+148 of the scripts ran again on 46406072. Six more failed there, while those real-time runs starved their cores. Three of them were repeated to the end, and passed.
+
 ## Leads that nobody has tried
 
 - SQLite with `nolock=1` and `mmap_size` may let a lookup move an untouched mapping.

@@ -24,3 +24,23 @@ A rehearsal on five such systems on one machine, and a pass through the settings
 - `index.redb` had mode 0644, which exposed file names in a data directory that existed with a wider mode.
 
 A seed whose own name resolves to 127.0.1.1, as on a default Debian system, advertised its routable address.
+
+## The release 0.3.0
+
+Measured once each, with the package of 5cea9285 built without LTO, in an overlay of a Debian 12 root. No systemd ran there, so the service's restart was not tested.
+
+| check | result |
+|---|---|
+| Install 0.2.0, edit `config.toml`, upgrade, downgrade and upgrade again, with standard input at `/dev/null` | No prompt; `config.toml` and `peer.pem` were unchanged. |
+| `heronfs demo` outside the checkout: from the package as `nobody`, and from `cargo install --locked --git file://...` of 929c8ce3 | No failed read and no violated promise. |
+| The README's `dev` session; `mount` and `umount` of an fstab line | As documented. |
+| 7 peers and a mount of 0.2.0 with edited, replaced and removed files: rolling upgrade, rollback of a peer, `finalize`, `volume encrypt`, `export` | Every file was identical at each stage, and `restore` and `undelete` returned the earlier versions. |
+| 87 variants of `config.toml`, the S3 key file, a credential and a token, such as CRLF and a byte order mark | None was misread, and each rejection names its cause. |
+| 829 relative links in the Markdown files | One anchor was obsolete. |
+
+The docs had these faults, which are fixed:
+
+- The changelog finalized in step 2, and upgraded the clients in step 9. In that order, a client of 0.2.0 cannot read new files, and nothing can be rolled back.
+- Its steps omitted `index.wal` in backups, the export of `/`, and the new columns of `versions` and `peers`.
+- The documented downgrade left a peer stopped if its configuration had `always-on`.
+- The guide and the packaged configuration said that 9 nights off override `always-on`, instead of 4.
