@@ -389,45 +389,45 @@ def test_queued_commit_outlasts_its_daemon_on_a_full_disk_that_copies_on_write(h
     check_equal(len(host.list_unsaved()), 1)
 
 
+@pytest.fixture
+def record(host) -> Iterator[bytes]:
+    """Give `host` a small disk and an empty file `log`. The result is too large for that disk."""
+    host.directory.write_remote("log", b"")
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=4m", "cache", host.cache], check=True)
+    yield os.urandom(10 * MIB)
+    subprocess.run(["umount", "--lazy", host.cache], check=True)
+
+
 @needs_root
 @pytest.mark.parametrize("mode", ["a+b", "ab"])
-def test_append_that_fills_the_disk_is_not_split(host, mode):
-    record = os.urandom(10 * MIB)
-    host.directory.write_remote("log", b"")
-    with ExitStack() as stack:
-        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=4m", "cache", host.cache], check=True)
-        stack.callback(subprocess.run, ["umount", "--lazy", host.cache], check=True)
-        stack.enter_context(host.mount(timeout_s=30))
-        with open(host.directory / "log", mode, buffering=0) as log:
-            for _ in range(2):
-                assert log.write(record) == len(record)
-                assert len(host.directory.read_remote("log")) % len(record) == 0
-            wait_until(lambda: host.directory.read_remote("log"), "a commit that frees the disk")
+def test_append_that_fills_the_disk_is_not_split(host, record, mode):
+    with host.mount(timeout_s=30), open(host.directory / "log", mode, buffering=0) as log:
+        for _ in range(2):
+            assert log.write(record) == len(record)
+            assert len(host.directory.read_remote("log")) % len(record) == 0
+        wait_until(lambda: host.directory.read_remote("log"), "a commit that frees the disk")
     assert host.directory.read_remote("log") == record * 2
 
 
 @needs_root
 @pytest.mark.parametrize("is_space_freed", [False, True])
-def test_sync_of_the_mount_point_does_not_succeed_with_an_append_in_memory(host, is_space_freed):
-    record = os.urandom(10 * MIB)
-    host.directory.write_remote("log", b"")
-    with ExitStack() as stack:
-        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=4m", "cache", host.cache], check=True)
-        stack.callback(subprocess.run, ["umount", "--lazy", host.cache], check=True)
-        with host.mount(timeout_s=30) as daemon, LockProcess() as syncer:
-            root = syncer.open_file(host.root / "mount", os.O_RDONLY)
-            descriptor = os.open(host.directory / "log", os.O_WRONLY | os.O_APPEND)
-            # The commit that follows the call cannot get its third copy.
-            with pause_processes(host.cluster.list_peer_process_ids()[:1]):
-                assert os.write(descriptor, record) == len(record)
-                host.wait_for_commit_record()
-                if is_space_freed:
-                    subprocess.run(["mount", "-o", "remount,size=64m", host.cache], check=True)
-                result = syncer.run_call("fsync", root)
-                kill_daemon(daemon, descriptor)
-        assert result == (None if is_space_freed else "ENOSPC")
-        with host.mount(timeout_s=30):
-            assert len(host.wait_for_queue()) == (0 if is_space_freed else 1)
+def test_sync_of_the_mount_point_does_not_succeed_with_an_append_in_memory(
+    host, record, is_space_freed
+):
+    with host.mount(timeout_s=30) as daemon, LockProcess() as syncer:
+        root = syncer.open_file(host.root / "mount", os.O_RDONLY)
+        descriptor = os.open(host.directory / "log", os.O_WRONLY | os.O_APPEND)
+        # The commit that follows the call cannot get its third copy.
+        with pause_processes(host.cluster.list_peer_process_ids()[:1]):
+            assert os.write(descriptor, record) == len(record)
+            host.wait_for_commit_record()
+            if is_space_freed:
+                subprocess.run(["mount", "-o", "remount,size=64m", host.cache], check=True)
+            result = syncer.run_call("fsync", root)
+            kill_daemon(daemon, descriptor)
+    assert result == (None if is_space_freed else "ENOSPC")
+    with host.mount(timeout_s=30):
+        assert len(host.wait_for_queue()) == (0 if is_space_freed else 1)
     assert host.directory.read_remote("log") == (record if is_space_freed else b"")
 
 
