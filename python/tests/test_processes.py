@@ -33,6 +33,8 @@ def run_in_children(function, arguments):
 
 
 def interrupt_call(call):
+    # A background job of a shell script inherits an ignored SIGINT.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
     timer = threading.Timer(0.2, os.kill, [os.getpid(), signal.SIGINT])
     with pytest.raises(KeyboardInterrupt):
         try:
