@@ -124,3 +124,18 @@ counts as 8 chains, so a writer can prefer a holder of its own other chain to an
 **The mount.** 16 segments at 10 times a holder's link among 160 peers, with chunks and links scaled by 1/16, had 1.42, and `put` 1.34 (one run each, and no holder had two chains).
 The mount's last four segments stored their first chunk after 3 to 6 s, because a stream opens a segment only once its input has reached it. They then took about 19 s each, like the others, and ended alone.
 The link's time was 18 s. With `put`, 13 segments ended after 17 s, and 3 after 20 s or more.
+
+## At full size, and the cost for one writer
+
+[Among 4,000 real peers](time-budget.md#the-third-run-fdcc75c4), 32 writers had a median slowdown of 3.7, where the model gives 2.5. No run there had the earlier code with only 32 writers throughout.
+
+One writer without tiers is a little slower. These runs are of `testbed/transfers put --peer-count 40 --link-mbit 50 --client-link-factor 4 --chunk-size 1MiB --size-mib 256`, at the highest priority on a busy machine.
+
+| build | slowdowns |
+|---|---|
+| e0809f96, release | 1.04, 1.04, 1.04 |
+| e3c321dd, release | 1.06, 1.13, 1.07, 1.06 |
+| Development build | 1.12, 1.14, 1.05 |
+| The same, with a late reply counted as 1 chain instead of 8 | 1.09, 1.04, 1.13, 1.04 |
+
+The last change gains nothing beyond the noise, and was not kept. The cause of the 0.3 to 1 s is unknown.
