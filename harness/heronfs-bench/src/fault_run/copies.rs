@@ -130,8 +130,22 @@ pub(crate) fn wait_for_repair(cluster: &LocalCluster) -> Result<Option<String>> 
     Ok(wait_for_copies(cluster, false)?.err())
 }
 
-/// Waits for idle peers and 3 to 6 intact copies of every chunk, and checks for `duration` that no copy is
-/// removed and no count exceeds 6. A background copy towards the target may still arrive.
+/// Returns whether `chunk_id` may have `holders` next, because its scattered segment is merged: its count goes
+/// 6, 5, 6, and only peers that have a part of the segment in `previous` drop or receive it.
+fn is_merge_step(previous: &CopyTable, chunk_id: ChunkId, holders: &BTreeSet<usize>) -> bool {
+    let chunk_ids = previous.list_chunks().filter(|it| it.segment_id() == chunk_id.segment_id());
+    let holder_sets = Vec::from_iter(chunk_ids.map(|it| previous.list_holders(it)));
+    let is_partial_holder = |peer_index: &usize| {
+        let chunk_count = holder_sets.iter().filter(|it| it.contains(peer_index)).count();
+        (1..holder_sets.len()).contains(&chunk_count)
+    };
+    let previous_holders = previous.list_holders(chunk_id);
+    [&previous_holders, holders].iter().all(|it| (MAX_COPIES - 1..=MAX_COPIES).contains(&it.len()))
+        && previous_holders.symmetric_difference(holders).all(is_partial_holder)
+}
+
+/// Waits for idle peers and 3 to 6 intact copies of every chunk, and checks for `duration` that only a merge
+/// removes a copy and no count exceeds 6. A background copy towards the target may still arrive.
 pub(crate) fn check_convergence(
     cluster: &LocalCluster,
     duration: Duration,
@@ -155,6 +169,7 @@ pub(crate) fn check_convergence(
                 [&previous, &copies].map(|it| it.table.list_holders(chunk_id));
             if before != peer_indexes
                 && (!peer_indexes.is_superset(&before) || peer_indexes.len() > MAX_COPIES)
+                && !is_merge_step(&previous.table, chunk_id, &peer_indexes)
             {
                 history.cluster_violations.push(format!(
                     "chunk {chunk_id} moved from peers {before:?} to {peer_indexes:?} after convergence"
@@ -165,4 +180,32 @@ pub(crate) fn check_convergence(
     }
     history.copy_histogram = previous.table.build_histogram(previous.chunk_ids);
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_partial_holders_take_part_in_a_merge() {
+        let blob_id = "c4f0354c96c0a81a9df95bf283da5e09-0-6fa1d0cf681".parse().unwrap();
+        let chunk_ids = [0, 1].map(|index| ChunkId { blob_id, index });
+        let mut table = CopyTable::default();
+        for (chunk_id, holders) in chunk_ids.iter().zip([[0, 1, 2, 5, 6, 8], [0, 2, 3, 6, 7, 8]]) {
+            for peer_index in holders {
+                table.add_copies(peer_index, chunk_id.segment_id(), chunk_id.bit());
+            }
+        }
+        for (holders, expected) in [
+            (&[0, 1, 2, 6, 8][..], true),
+            (&[0, 1, 2, 6, 7, 8], true),
+            (&[1, 2, 5, 6, 8], false),
+            (&[0, 1, 2, 4, 6, 8], false),
+            (&[0, 2, 6, 8], false),
+            (&[0, 1, 2, 5, 6, 7, 8], false),
+        ] {
+            let holders = BTreeSet::from_iter(holders.iter().copied());
+            assert_eq!(is_merge_step(&table, chunk_ids[0], &holders), expected, "{holders:?}");
+        }
+    }
 }
