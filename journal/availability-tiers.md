@@ -88,6 +88,9 @@ The model's breakdown after 12 weeks has two causes:
 
 With both changes, five simulated rings expect 2.3 to 4.9 files (mean 3.1) and 2.7 to 4.5 volumes (mean 3.4). So the target holds on average, and a single power cut exceeds either count about one time in ten to eight (calculated, if independent).
 
+Three full runs with both changes (e0809f96, 8 hours compressed to 20 minutes) had **20**, 0 and 0 unavailable files, with 4.9, 2.7 and 2.3 expected, and 2, 3 and 2 volumes. So the files are not independent, probably because one swarm's
+segments share their holders, and the mean of 6.7 misses the target. A run without the compression was stopped after 66 minutes of CPU time.
+
 Nothing but the setting predicts an automatic start, so the first row needs more always-on peers in each swarm. A second ring position for each would make a swarm with at most one 200 times rarer (calculated). It was not built:
 it doubles their neighbors, moves data at each change of a tier, and the default token allows one position.
 

@@ -145,7 +145,7 @@ fn is_merge_step(previous: &CopyTable, chunk_id: ChunkId, holders: &BTreeSet<usi
 }
 
 /// Waits for idle peers and 3 to 6 intact copies of every chunk, and checks for `duration` that only a merge
-/// removes a copy and no count exceeds 6. A background copy towards the target may still arrive.
+/// removes a copy, no peer regains one, and no count exceeds 6. A background copy towards the target may still arrive.
 pub(crate) fn check_convergence(
     cluster: &LocalCluster,
     duration: Duration,
@@ -158,6 +158,7 @@ pub(crate) fn check_convergence(
             return Ok(());
         }
     };
+    let mut dropped_copies = BTreeSet::new();
     for _ in 0..duration.div_duration_f64(SAMPLE_INTERVAL) as usize {
         thread::sleep(SAMPLE_INTERVAL);
         let Some(copies) = scan_listed_copies(cluster, false)? else {
@@ -167,10 +168,14 @@ pub(crate) fn check_convergence(
         for &chunk_id in copies.chunk_ids.intersection(&previous.chunk_ids) {
             let [before, peer_indexes] =
                 [&previous, &copies].map(|it| it.table.list_holders(chunk_id));
-            if before != peer_indexes
+            let is_oscillating = peer_indexes
+                .difference(&before)
+                .any(|&it| dropped_copies.contains(&(chunk_id, it)));
+            dropped_copies.extend(before.difference(&peer_indexes).map(|&it| (chunk_id, it)));
+            let is_unexpected = before != peer_indexes
                 && (!peer_indexes.is_superset(&before) || peer_indexes.len() > MAX_COPIES)
-                && !is_merge_step(&previous.table, chunk_id, &peer_indexes)
-            {
+                && !is_merge_step(&previous.table, chunk_id, &peer_indexes);
+            if is_oscillating || is_unexpected {
                 history.cluster_violations.push(format!(
                     "chunk {chunk_id} moved from peers {before:?} to {peer_indexes:?} after convergence"
                 ));
