@@ -554,3 +554,64 @@ A model that wrote none of them compared them with the guarantees.
 | The power cut of all hosts excuses the placement | As strict as the guarantees, which promise no tiers. No other fault of `audit campus` has that effect. |
 
 An upload that overlaps that power cut is also excused from its count of 3 copies, because the disks can be unmounted during the count. Only its download checks it.
+
+# The tenth check: the final code of 0.3.0
+
+A model that wrote none of the product checked 78d51792 through its command, library, mount, S3 endpoint and Python wheel. No human has reviewed it.
+It found no violation by the product. Two runs failed because a checker forbade a documented merge.
+
+## Runs (measured, on 32 cores shared with CI, at a load of up to 740)
+
+The program was a release build, by its size and symbols without LTO. Each seed ran all nine checkers at once, with 300 s of faults, and the two seeds overlapped for 5 minutes.
+
+| checker | seed 1: operations | faults | violations | seed 2: operations | faults | violations |
+|---|---|---|---|---|---|---|
+| shutdown | 16,730 | 36 | 0 | 15,987 | 36 | 0 |
+| upgrade | 19,856 | 77 | 0 | 16,808 | 77 | 0 |
+| disks | 13,216 | 26 | 0 | 16,439 | 37 | 0 |
+| linearizability | 5,022 | 24 | 0 | 7,985 | 38 | **1, of the checker** |
+| snapshots | 7,652 | 17 | **3, of the checker** | 10,732 | 14 | 0 |
+| edits | 7,474 | 18 | 0 | 10,190 | 23 | 0 |
+| hosts | 9,955 | 41 | 0 | 14,480 | 58 | 0 |
+| mounts | 1,714 | 40 | 0 | 2,916 | 40 | 0 |
+| locks | 1,004 | 12 | 0 | 3,386 | 9 | 0 |
+
+These runs had 50,902 operations through the Python package. The six runs of `audit campus` had 2 mass shutdowns, 2 upgrades from 0.2.0 with a rollback and 309 converted blobs,
+18,973 moves between tiers and 2,372 urgent ones, 1,361 chunks moved by merges, 14 reported disk failures, 123 reads from other readers, and 117,059 comparisons of `fsck` with the disks.
+At their ends they had 36 striped, 7,696 packed and 410 snapshot files.
+
+| other run | result |
+|---|---|
+| `python3 -m differential`, seeds 100,000 to 104,499, on 4 cores in 753 s | 4,500 sequences with 15,538 acknowledgements, and no difference |
+| 5 reproductions of earlier bugs: late commits of lock holders, and reads from busy holders or slow links | All hold. |
+| 49 reproductions of earlier bugs of the mount and its locks, including 3 of those 5 | 46 hold. One shows the known issue of locks on directories. Two fail in their setup. |
+| The first of those two expects that a shell's `printf` over the quota succeeds; it now gets `EDQUOT`. | It holds if the quota is lowered between the `write` and the `close`. |
+| The second expects `EIO` from a `stat` just after all peers are paused; a directory lease can now answer that. | It holds if that `stat` is 1 s later. |
+
+## The wrong reports
+
+`heronfs-bench faults` allowed no removal of a copy after convergence, but the guarantees allow it while a scattered segment is merged. The files on the disks show a merge in each case:
+the copy went to a peer that already had other chunks of the pack's segment, and the chunk had 6 copies again at the end.
+
+| run | holders of the segment before | moves |
+|---|---|---|
+| snapshots, seed 1 | 8 | Peer 5 to 7, and peer 3 to 1. Both chunks ended on the same 6 peers. |
+| The same | 7 | Peer 5 to 0. All three chunks ended on the same 6 peers. |
+| linearizability, seed 2 | 9 | Three chunks from peer 15 to 0; the checker reported one. |
+
+The checker now accepts a change only if the count goes 6, 5, 6 and only partial holders of the segment take part (aabe822d). A second model added that no peer may regain a dropped copy (ac23acce),
+which no run below had. The chunks of retained versions can also make a holder partial, so the checker must scan those too.
+
+| checker's change | checker | seed | faults for | operations | faults | violations |
+|---|---|---|---|---|---|---|
+| Merges of listed chunks | snapshots | 1 | 300 s | 45,648 | 25 | 0 |
+| The same | snapshots | 3 | 300 s | 41,279 | 20 | 0 |
+| Also those of retained versions | linearizability | 2 | 90 s | 15,186 | 10 | 0 |
+| The same | snapshots | 2 | 90 s | 14,325 | 8 | 0 |
+
+A seed does not replay a run of real processes, so these runs need not have met a merge. `only_partial_holders_take_part_in_a_merge` tests the rule with the holders of the first report.
+
+The logs of `snapshots` have lines such as `waiting: chunk ... is on peers {}`. By inference, the file was replaced and reclaimed between the listing and the scan: they appear only with
+its retention of 0, and no history has a wrong read.
+
+Not covered: the build with LTO, the fixed sequences of `audit scenarios`, and what the ninth check omits.
