@@ -21,7 +21,7 @@ const MAX_COPIES: usize = heronfs_proto::MAX_COPIES as usize;
 const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 
-/// The chunks of the listed files, and their copies.
+/// The chunks of the listed files, and the copies of all chunks, because those of retained versions can cause a merge.
 struct ListedCopies {
     chunk_ids: BTreeSet<ChunkId>,
     table: CopyTable,
@@ -62,7 +62,7 @@ fn scan_listed_copies(cluster: &LocalCluster, should_verify: bool) -> Result<Opt
         chunk_ids.extend(indexes.map(|index| ChunkId { blob_id, index }));
     }
     let table = cluster.scan_copies(|chunk| {
-        chunk_ids.contains(&chunk.chunk_id) && (!should_verify || chunk.verify().is_ok())
+        !should_verify || !chunk_ids.contains(&chunk.chunk_id) || chunk.verify().is_ok()
     })?;
     Ok(Some(ListedCopies { chunk_ids, table }))
 }
