@@ -1,6 +1,7 @@
 """Changes that continue in the daemon after their callers were killed."""
 
 import os
+import subprocess
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
@@ -142,6 +143,7 @@ def killed_close(small_cluster, tmp_path):
     with ExitStack() as stack:
         # Only the end of the daemon releases a process from a deadlocked mount.
         processes = stack.enter_context(ExitStack())
+        stack.callback(subprocess.run, ["fusermount3", "-uqz", tmp_path / "mount"])
         daemon = stack.enter_context(cluster.start_mount(tmp_path / "mount", "--timeout", 10))
         stack.callback(daemon.kill)
 
