@@ -100,8 +100,8 @@ impl ControlLoop {
         events: mpsc::Receiver<ControlEvent>,
         mut client_events: mpsc::Receiver<ControlEvent>,
         mut commands: mpsc::Receiver<CoreCommand>,
+        mut timer: Timer,
     ) -> Result<Option<IndexThread>, PeerError> {
-        let mut timer = Timer::new(&Handle::current()).map_err(PeerError::Runtime)?;
         let mut events = EventQueue::new(events);
         let mut next_idle_search_at = BootTime::ZERO;
         let (mut woken_at, mut run_duration) = (BootTime::now(), Duration::ZERO);

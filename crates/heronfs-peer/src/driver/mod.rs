@@ -306,13 +306,15 @@ async fn run_peer(
         shared_cache,
     };
     bulk.spawn(monitor.run(Timer::new(&bulk).map_err(PeerError::Runtime)?, host_state, seeds));
+    // It needs a descriptor, and a peer that has reported itself ready must not exit for lack of one.
+    let timer = Timer::new(&Handle::current()).map_err(PeerError::Runtime)?;
 
     tracing::info!(peer_id = %contact.peer_id, address = %contact.address, "peer started");
     on_ready(contact);
     let control_loop =
         ControlLoop::new(core, pool, revocations, plane, state, bulk, index_settings);
     let index_thread = tokio::select! {
-        result = control_loop.run(events, client_events, commands) => result?,
+        result = control_loop.run(events, client_events, commands, timer) => result?,
         error = storing_levels => return Err(error),
         Ok(()) = exchanging => return Err(match MachineName::parse(&credential_name) {
             Some(_) => EnrollmentError::Revoked(credential_name).into(),
