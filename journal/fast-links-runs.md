@@ -74,3 +74,21 @@ Four jobs share each link, and a read counts against a quarter of it, so a read 
 | `disks_owners` | p99; the owner's lowest share; disk bytes for each byte | 1.07; 0.82; 1.66 | 1.11; 0.81; 1.72 |
 | `reuse` | First reads: p50, p99; rereads | 1.09, 3.5; 0.18, 1.31 | 1.10, 3.6; 0.25, 1.09 |
 | `short_ranges` | Rereads' p50 and p99: `cat`; mount; S3 | 1.9, 3.3; 2.1, 3.8; 2.5, 4.3 | 2.1, 3.9; 2.3, **8.7**; 2.4, 4.4 |
+
+## The last runs
+
+`docs/performance.md` has the pooled figures. These are the slowest first reads of each run of `fast_weekend`, in the order in which they ran.
+
+| seed | 6a71c743: `cat`, mount, S3 | stolen cores | e3c321dd | stolen cores |
+|---|---|---|---|---|
+| 1 | 2.97, 5.98, 6.81 | 0.0 | 1.59, 2.32, 1.80 | 6.3 |
+| 2 | 2.74, 2.57, 2.77 | 2.7 | 1.13, 1.31, 1.08 | 4.6 |
+| 3 | 3.21, 2.80, 3.11 | 0.2 | 1.07, 1.07, 1.06 | 0.0 |
+
+Three results at 49eda1c5 are worse than earlier ones, and none was examined:
+
+- Cold reads had 1.14 to 1.35 GB/s, against 1.21 to 1.79 at f326501d, and `put` 0.37 against 0.85. The host was contended, so the run cannot tell a regression from that. A gain was expected from the parallel copies.
+- That benchmark reached its timeout of 290 s before `write_pipe` had a result.
+- 3 s after the preload, the largest peer had 72 to 109 MiB, against 17 to 19 before striping.
+
+The pipe, the mount's ingest and `short_ranges` were not measured again.
