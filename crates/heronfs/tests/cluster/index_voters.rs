@@ -302,6 +302,13 @@ fn forced_recovery_keeps_a_volume_whose_creation_was_interrupted() {
 #[test]
 fn peer_without_descriptors_for_its_index_thread_starts_it_later() {
     let cluster = TestCluster::start_peers(3, |_| {});
+    // A peer listens before its start has opened all descriptors.
+    for peer in cluster.peers() {
+        wait_until(|| {
+            let log = fs::read_to_string(peer.log_path()).unwrap();
+            log.contains("the peer is ready").then_some(()).ok_or(log)
+        });
+    }
     let limit_descriptors = |(peer_index, spare_count): (usize, u64)| {
         let process_id = cluster.peers()[peer_index].get_process_id().unwrap();
         let used_count = fs::read_dir(format!("/proc/{process_id}/fd")).unwrap().count() as u64;
