@@ -615,3 +615,8 @@ The logs of `snapshots` have lines such as `waiting: chunk ... is on peers {}`. 
 its retention of 0, and no history has a wrong read.
 
 Not covered: the build with LTO, the fixed sequences of `audit scenarios`, and what the ninth check omits.
+
+## After the last change
+
+One product change followed 78d51792: a peer creates a timer before it reports that it is ready. A short run on the release build of c51b14eb, with link-time optimization, had seed 3 and 45 s of faults.
+Six checkers passed, with 18,010 operations and 31 faults. `shutdown`, `upgrade` and `disks` reached the run's time limit of 370 s, where 840 is usual, and so have no result.
