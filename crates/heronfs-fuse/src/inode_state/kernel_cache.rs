@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use fuser::Errno;
 use heronfs_proto::BootTime;
-use rangemap::{RangeMap, RangeSet};
+use rangemap::{RangeInclusiveSet, RangeMap, RangeSet};
 use tokio_util::sync::CancellationToken;
 
 use super::truncation::MAX_TRUNCATION_DELAY;
@@ -39,6 +39,22 @@ impl<T: Copy + PartialEq> RecentSet<T> {
     }
 }
 
+/// A superset of the inserted lengths. It is exact for up to [`MAX_RECENT_COUNT`] of them, and then
+/// includes the lengths between them, because a missing one would fail an ordinary append.
+#[derive(Default)]
+pub(super) struct LengthSet(RangeInclusiveSet<u64>);
+
+impl LengthSet {
+    pub(super) fn insert(&mut self, length: u64) {
+        self.0.insert(length..=length);
+        if self.0.len() > MAX_RECENT_COUNT
+            && let Some((first, last)) = self.0.first().zip(self.0.last())
+        {
+            self.0.insert(*first.start()..=*last.end());
+        }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct KernelCache {
     /// The bytes that may be in a cached page, counted from the arrival of its read or write.
@@ -55,7 +71,7 @@ pub(crate) struct KernelCache {
     extended_bytes: Option<Range<u64>>,
     /// The lengths other than the content's that the kernel can have. The offset of an append is the
     /// kernel's length, unless it has `RWF_NOAPPEND`.
-    pub(super) former_lengths: RecentSet<u64>,
+    pub(super) former_lengths: LengthSet,
     /// The time of the last `O_TRUNC` beside a writer. The kernel can zero its length after later appends.
     pub(super) truncated_at: Option<BootTime>,
     /// A poll has followed the appends from here on, and no reply has shown them yet.
@@ -460,5 +476,32 @@ impl InodeState {
             |offset: u64| range.start.max(offset) < range.end.min(self.get_length());
         (self.has_unreported_bytes() && range.start == self.get_reported_length())
             || self.kernel_cache.unobserved_offset.is_some_and(is_unobserved)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use heronfs_proto::index::UnixTime;
+
+    use super::*;
+    use crate::inode_state::build_placeholder;
+
+    #[test]
+    fn every_length_stays_a_possible_end_until_the_kernel_has_the_last_one() {
+        let (now, entry) = (BootTime::ZERO, build_placeholder(0o644, UnixTime::now()));
+        let mut state = InodeState::new(now, entry, now, None);
+        let lengths = Vec::from_iter((1..=1000).map(|index| index * 3000));
+        for (index, &length) in lengths.iter().enumerate() {
+            state.record_external_change(state.get_length()..length);
+            state.record_change(DraftKind::Append, length);
+            assert!(lengths[..=index].iter().all(|&it| state.is_possible_end(it)), "at {length}");
+            assert!(!state.is_possible_end(length + 1));
+            assert!(index > 10 || !state.is_possible_end(1));
+        }
+        let (length, update) =
+            (state.get_length(), state.start_kernel_update(&RaiseSignals::default()).unwrap());
+        state.finish_kernel_update(&update, Some(length), true);
+        state.record_ordered_length(length);
+        assert!(!state.is_possible_end(lengths[0]));
     }
 }
