@@ -28,7 +28,7 @@ pub fn start_archived_cluster(archive_name: &str) -> TestCluster {
 pub fn extract_archive(archive_name: &str, directory: &std::path::Path) {
     fs::create_dir(directory).unwrap();
     let mut extraction = Command::new("tar");
-    extraction.arg("-xzf").arg(format!("{FIXTURE_DIRECTORY}/{archive_name}"));
+    extraction.arg("-xf").arg(format!("{FIXTURE_DIRECTORY}/{archive_name}"));
     run_command(extraction.current_dir(directory), &[]).expect_success();
 }
 
@@ -235,4 +235,29 @@ fn finalization_rewrites_the_blocks_that_an_edit_of_format_2_changed_in_part() {
         assert_eq!(report["rewritten_file_count"], expected_count);
         assert!(describe_file() == original);
     }
+}
+
+#[test]
+fn exports_of_feature_level_3_restore_a_cluster_without_its_indexes() {
+    let cluster = TestCluster::start_with(7, |options| {
+        extract_archive("feature-level-3.tar.xz", &options.directory);
+    });
+    let read_files = || {
+        let paths = ["/data/moved/file", "/data/tree/striped", "/data/tree/.snap/first/small-0"];
+        paths.map(|path| cluster.run(&["cat", path]).expect_success())
+    };
+    let expected = read_files();
+    let all_peers = Vec::from_iter(0..cluster.peers().len());
+    cluster.kill_peers(&all_peers);
+    for peer in cluster.peers().iter().filter(|peer| !peer.is_enrolled()) {
+        fs::remove_file(peer.data_directory().join("index.redb")).unwrap();
+    }
+    cluster.restart_peers(&all_peers).unwrap();
+    let get_path = |name| cluster.directory().join(name).to_str().unwrap().to_owned();
+    for (volume, name) in [("/", "root.age"), ("data", "data.age")] {
+        let arguments =
+            ["volume", "import", volume, &get_path(name), "--identity", &get_path("key")];
+        cluster.run(&arguments).expect_success();
+    }
+    assert!(read_files() == expected);
 }
