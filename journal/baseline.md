@@ -1,7 +1,9 @@
 # The baseline
 
-**The baseline is commit 6a71c743, release 0.2.0.** Every figure of 0.3.0 is measured against it, alternately and at least
-three times each. It stores disk format 3 at feature level 2.
+**The baseline is commit 93ea6f36, release 0.3.0.** Every figure of 0.4.0 is measured against it, alternately and at least
+three times each. It stores disk format 3 at feature level 3.
+
+The baseline of 0.3.0 was commit 6a71c743, release 0.2.0, which stores disk format 3 at feature level 2.
 
 ## The baseline of 0.1.0
 

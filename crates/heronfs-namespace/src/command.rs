@@ -28,6 +28,8 @@ impl ReplayRules {
     pub const LEVEL_2: Self = Self(2);
     /// Records may have the fields of level 3.
     pub const LEVEL_3: Self = Self(3);
+    /// Records may have the fields of level 4.
+    pub const LEVEL_4: Self = Self(4);
 
     pub(crate) fn get_level(self) -> FeatureLevel {
         FeatureLevel(self.0)

@@ -56,8 +56,10 @@ impl FeatureLevel {
     pub const LEVEL_2: Self = Self(2);
     /// The level of release 0.3.0.
     pub const LEVEL_3: Self = Self(3);
+    /// The level of release 0.4.0.
+    pub const LEVEL_4: Self = Self(4);
     /// The highest level that this release supports.
-    pub const MAX: Self = Self(3);
+    pub const MAX: Self = Self(4);
 
     /// Returns the level at which every voter can decode `request` and applies it alike.
     pub fn get_required_by(request: &IndexRequest) -> Self {
