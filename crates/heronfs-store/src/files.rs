@@ -39,12 +39,17 @@ pub(crate) fn open_private_file(path: &Path, truncate: bool) -> Result<File, Sto
     options.open(path).with_context("create", path)
 }
 
+/// Reads the file at `path`. Only `ENOENT` gives `None`.
+pub fn read_file_if_present(path: &Path) -> Result<Option<Vec<u8>>, StoreError> {
+    match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some).with_context("read", path),
+    }
+}
+
 /// Reads the file at `path`. A missing file reads as empty.
 pub(crate) fn read_optional_file(path: &Path) -> Result<Vec<u8>, StoreError> {
-    match fs::read(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
-        result => result.with_context("read", path),
-    }
+    read_file_if_present(path).map(Option::unwrap_or_default)
 }
 
 /// Removes the file at `path` if it exists.

@@ -18,6 +18,7 @@ mod inspect;
 mod inventory;
 mod layout;
 mod metadata_log;
+mod quota;
 mod reader;
 mod recent_hashes;
 mod spare_files;
@@ -26,7 +27,7 @@ mod writer;
 
 pub use chunk_file::ChunkFile;
 pub use error::StoreError;
-pub use files::{create_private_directory, write_file_atomically};
+pub use files::{create_private_directory, read_file_if_present, write_file_atomically};
 pub use inspect::{StoredChunk, inspect};
 pub use reader::BlockRead;
 pub use store::{Store, StoreOptions, Usage};

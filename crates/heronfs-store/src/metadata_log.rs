@@ -23,7 +23,7 @@ pub(crate) type SegmentMetadata = BTreeMap<SegmentId, Vec<u8>>;
 #[derive(Debug)]
 pub(crate) struct MetadataLog {
     path: PathBuf,
-    /// `None` while the file system is read-only.
+    /// `None` while the file system is read-only or full.
     file: Option<File>,
     /// The end of the last valid entry. The next entry overwrites a torn one.
     end_offset: u64,
@@ -35,7 +35,10 @@ impl MetadataLog {
         let (metadata, end_offset) = replay_entries(&read_optional_file(&path)?);
         let compaction_offset = get_compaction_offset(&encode_snapshot(&metadata));
         let mut log = Self { path, file: None, end_offset, compaction_offset };
-        ignore_read_only(log.open_file().map(drop))?;
+        match log.open_file().map(drop) {
+            Err(StoreError::Full { .. }) => {}
+            result => ignore_read_only(result)?,
+        }
         Ok(log)
     }
 

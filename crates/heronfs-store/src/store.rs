@@ -25,6 +25,7 @@ use crate::layout::{
     format_chunk_name, format_marker_name, scan_chunk_directory,
 };
 use crate::metadata_log::MetadataLog;
+use crate::quota::Quota;
 use crate::recent_hashes::RecentHashes;
 use crate::spare_files::{SpareFiles, recover_partial_file};
 use crate::{ChunkFile, StoreError};
@@ -53,13 +54,16 @@ pub struct Usage {
     pub chunk_count: u64,
     /// The disk space of committed chunks and of those being written.
     pub used_bytes: u64,
-    /// The configured capacity, or less if the file system has less free space or few inodes.
+    /// The configured capacity, or less if the file system has less free space, few inodes or a quota.
     pub capacity_bytes: u64,
 }
 
 /// The chunks in one data directory, which stays locked until every clone is dropped.
 #[derive(Clone, Debug)]
-pub struct Store(Arc<Shared>);
+pub struct Store(Arc<Shared>, Option<Generation>);
+
+/// The number of calls of [`Store::forget_all_chunks`].
+type Generation = u64;
 
 #[derive(Debug)]
 struct Shared {
@@ -69,11 +73,14 @@ struct Shared {
     locked_directory: File,
     /// The length of each durable chunk. It is never locked across a system call.
     inventory: Mutex<Inventory>,
+    /// It changes only while `inventory` is locked.
+    generation: AtomicU64,
     /// Held while an inventory entry and its file change together.
     mutation_lock: Mutex<()>,
     recent_hashes: Mutex<RecentHashes>,
     spare_files: Mutex<SpareFiles>,
     used_bytes: AtomicU64,
+    quota: Quota,
     reserve_bytes: AtomicU64,
     evictable_bytes: AtomicU64,
     next_partial_number: AtomicU64,
@@ -155,26 +162,47 @@ impl Store {
             used_bytes += get_footprint(length);
             used_bytes -= inventory.insert_chunk(chunk_id, length).map_or(0, get_footprint);
         }
-        Ok(Self(Arc::new(Shared {
+        let shared = Shared {
             options,
             data_directory: data_directory.to_owned(),
             chunk_directory,
             locked_directory,
             used_bytes: AtomicU64::new(used_bytes),
             inventory: Mutex::new(inventory),
+            generation: AtomicU64::new(0),
             mutation_lock: Mutex::new(()),
             recent_hashes: Mutex::default(),
             spare_files: Mutex::default(),
+            quota: Quota::new(),
             reserve_bytes: AtomicU64::new(0),
             evictable_bytes: AtomicU64::new(0),
             next_partial_number: AtomicU64::new(next_partial_number),
             metadata_log: Mutex::new(metadata_log),
-        })))
+        };
+        Ok(Self(Arc::new(shared), None))
+    }
+
+    /// Returns a clone that cannot change the inventory after the next [`Self::forget_all_chunks`].
+    /// An operation that hangs until then leaves at most a file for [`Self::restore_chunk`].
+    pub fn pin_generation(&self) -> Self {
+        Self(self.0.clone(), Some(self.0.generation.load(Ordering::Relaxed)))
+    }
+
+    /// Locks the inventory for a change, unless this clone is pinned to an earlier generation.
+    fn lock_current_inventory(&self) -> Option<parking_lot::MutexGuard<'_, Inventory>> {
+        let inventory = self.0.inventory.lock();
+        let generation = self.0.generation.load(Ordering::Relaxed);
+        self.1.is_none_or(|pinned| pinned == generation).then_some(inventory)
     }
 
     /// Returns the chunk size of the cluster.
     pub fn chunk_size(&self) -> ChunkSize {
         self.0.options.chunk_size
+    }
+
+    /// Returns the disk space of a chunk of that size.
+    pub fn get_max_chunk_footprint(&self) -> u64 {
+        get_footprint(self.chunk_size().bytes() as u32)
     }
 
     /// Returns the durable chunks of each segment, from memory.
@@ -217,11 +245,7 @@ impl Store {
     pub fn get_usage(&self) -> Usage {
         let used_bytes = self.0.used_bytes.load(Ordering::Relaxed);
         let chunk_count = self.0.inventory.lock().count_chunks();
-        let mean_footprint =
-            used_bytes.checked_div(chunk_count).unwrap_or(self.chunk_size().bytes());
-        let reserve_bytes = self.0.reserve_bytes.load(Ordering::Relaxed);
-        let free_bytes = rustix::fs::fstatvfs(&self.0.locked_directory)
-            .map_or(0, |statistics| compute_free_bytes(&statistics, reserve_bytes, mean_footprint));
+        let free_bytes = self.measure_free_bytes();
         // Without free space the cache has not yielded yet, and a chunk would use the reserve.
         let evictable_bytes = self.0.evictable_bytes.load(Ordering::Relaxed);
         let free_bytes =
@@ -231,6 +255,21 @@ impl Store {
             used_bytes,
             capacity_bytes: used_bytes.saturating_add(free_bytes).min(self.get_capacity_limit()),
         }
+    }
+
+    /// Returns the space that the file system reports as free for further chunks.
+    pub(crate) fn measure_free_bytes(&self) -> u64 {
+        let used_bytes = self.0.used_bytes.load(Ordering::Relaxed);
+        let chunk_count = self.0.inventory.lock().count_chunks();
+        let mean_footprint =
+            used_bytes.checked_div(chunk_count).unwrap_or(self.chunk_size().bytes());
+        let reserve_bytes = self.get_reserve();
+        rustix::fs::fstatvfs(&self.0.locked_directory)
+            .map_or(0, |statistics| compute_free_bytes(&statistics, reserve_bytes, mean_footprint))
+    }
+
+    pub(crate) fn get_quota(&self) -> &Quota {
+        &self.0.quota
     }
 
     /// Opens a durable chunk and checks its trailer, but not its data.
@@ -286,7 +325,7 @@ impl Store {
     /// Removes a chunk from the inventory without accessing the disk, and returns its length if it
     /// was there. Its file stays for [`Self::restore_chunk`], and for the next start.
     pub fn remove_from_inventory(&self, chunk_id: ChunkId) -> Option<u32> {
-        let length = self.0.inventory.lock().remove_chunk(chunk_id)?;
+        let length = self.lock_current_inventory()?.remove_chunk(chunk_id)?;
         self.release_space(get_footprint(length));
         Some(length)
     }
@@ -295,7 +334,11 @@ impl Store {
     /// files stay for [`Self::restore_chunk`], and for the next start.
     pub fn forget_all_chunks(&self) -> Vec<ChunkId> {
         let empty = Inventory::new(self.chunk_size().bytes() as u32);
-        let inventory = std::mem::replace(&mut *self.0.inventory.lock(), empty);
+        let inventory = {
+            let mut inventory = self.0.inventory.lock();
+            self.0.generation.fetch_add(1, Ordering::Relaxed);
+            std::mem::replace(&mut *inventory, empty)
+        };
         let chunk_ids = inventory.list_chunks_after(None, usize::MAX);
         let lengths = chunk_ids.iter().filter_map(|&chunk_id| inventory.get_length(chunk_id));
         self.release_space(lengths.map(get_footprint).sum());
@@ -394,10 +437,10 @@ impl Store {
             return Err(StoreError::NotFound(chunk_id));
         }
         self.remove_marker(chunk_id, length);
+        let mut inventory = self.lock_current_inventory().ok_or(StoreError::NotFound(chunk_id))?;
         self.0.used_bytes.fetch_add(get_footprint(length), Ordering::Relaxed);
-        let Some(old_length) = self.0.inventory.lock().insert_chunk(chunk_id, length) else {
-            return Ok(());
-        };
+        let Some(old_length) = inventory.insert_chunk(chunk_id, length) else { return Ok(()) };
+        drop(inventory);
         self.release_space(get_footprint(old_length));
         if old_length != length {
             remove_optional_file(&self.get_chunk_path(chunk_id, old_length))?;
@@ -406,7 +449,7 @@ impl Store {
     }
 
     fn get_capacity_limit(&self) -> u64 {
-        self.0.options.capacity_bytes.unwrap_or(u64::MAX)
+        self.0.options.capacity_bytes.unwrap_or(u64::MAX).min(self.0.quota.get_limit())
     }
 
     fn build_full_error(&self) -> StoreError {

@@ -89,8 +89,23 @@ impl Store {
         stored_ids: &mut Vec<ChunkId>,
     ) -> Result<(), StoreError> {
         let is_alone = chunks.len() == 1;
-        let files = chunks.into_iter().map(|chunk| self.write_partial_chunk(chunk, is_alone));
-        let mut files = files.collect::<Result<Vec<_>, _>>()?;
+        let partials = chunks.iter().map(|chunk| self.reserve_partial_chunk(chunk));
+        let partials = partials.collect::<Result<Vec<_>, _>>()?;
+        let files = (partials.into_iter().zip(chunks))
+            .map(|(partial, chunk)| self.write_partial_chunk(partial, chunk, is_alone));
+        let files = files.collect::<Result<Vec<_>, _>>();
+        let result = files.and_then(|files| self.commit_partial_chunks(files, stored_ids));
+        if matches!(result, Err(StoreError::Full { .. })) {
+            self.learn_quota();
+        }
+        result
+    }
+
+    fn commit_partial_chunks(
+        &self,
+        mut files: Vec<(PartialChunk<'_>, File)>,
+        stored_ids: &mut Vec<ChunkId>,
+    ) -> Result<(), StoreError> {
         for (_, file) in files.iter().skip(1) {
             // This starts the writeback, so the journal commit of the first fsync covers all files.
             let _ = fadvise(file, 0, None, Advice::DontNeed);
@@ -117,37 +132,49 @@ impl Store {
         Ok(())
     }
 
+    /// Checks the length of `chunk`, and reserves its space. It creates no file.
+    fn reserve_partial_chunk(
+        &self,
+        chunk: &VerifiedChunk<impl AsRef<[u8]>>,
+    ) -> Result<PartialChunk<'_>, StoreError> {
+        let length =
+            self.validate_length(chunk.chunk_id, chunk.count_bytes(), &chunk.block_hashes)?;
+        self.reserve_space(get_footprint(length))?;
+        Ok(PartialChunk {
+            store: self,
+            chunk_id: chunk.chunk_id,
+            length,
+            chunk_hash: merge_hashes(&chunk.block_hashes),
+            path: self.allocate_partial_path(),
+            is_spare: false,
+            is_renamed: false,
+        })
+    }
+
     /// Writes `chunk` and its trailer to a partial file, without an fsync. A chunk that `is_alone` shares
     /// no fsync of the directory, so it may take a spare file.
-    fn write_partial_chunk(
+    fn write_partial_chunk<'a>(
         &self,
+        mut partial: PartialChunk<'a>,
         chunk: VerifiedChunk<impl AsRef<[u8]>>,
         is_alone: bool,
-    ) -> Result<(PartialChunk<'_>, File), StoreError> {
+    ) -> Result<(PartialChunk<'a>, File), StoreError> {
         let byte_count = chunk.count_bytes();
         let VerifiedChunk { chunk_id, pieces, block_hashes } = chunk;
-        let length = self.validate_length(chunk_id, byte_count, &block_hashes)?;
-        let (chunk_size, chunk_hash) = (self.chunk_size(), merge_hashes(&block_hashes));
+        let (chunk_size, length, chunk_hash) =
+            (self.chunk_size(), partial.length, partial.chunk_hash);
         let trailer =
             encode_record(&Trailer { chunk_id, chunk_size, length, chunk_hash, block_hashes });
         let mut slices = Vec::from_iter(pieces.iter().map(|piece| IoSlice::new(piece.as_ref())));
         slices.push(IoSlice::new(&trailer));
 
-        self.reserve_space(get_footprint(length))?;
-        let (path, file) =
-            is_alone.then(|| self.take_spare_file(chunk_id, length)).flatten().unzip();
-        let (is_spare, path) =
-            (path.is_some(), path.unwrap_or_else(|| self.allocate_partial_path()));
-        let partial = PartialChunk {
-            store: self,
-            chunk_id,
-            length,
-            chunk_hash,
-            path,
-            is_spare,
-            is_renamed: false,
+        let mut file = match is_alone.then(|| self.take_spare_file(chunk_id, length)).flatten() {
+            Some((path, file)) => {
+                (partial.path, partial.is_spare) = (path, true);
+                file
+            }
+            None => open_private_file(&partial.path, true)?,
         };
-        let mut file = file.map_or_else(|| open_private_file(&partial.path, true), Ok)?;
         if byte_count >= MIN_PREALLOCATED_BYTES {
             // This saves one of 5 disk requests on ext4. The write reports a lack of space.
             let _ =

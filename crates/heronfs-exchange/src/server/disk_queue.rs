@@ -20,6 +20,8 @@ const SEEK_BYTES: u64 = 512 << 10;
 const MAX_READ_COST: u64 = 8 << 20;
 /// Writes overlap further, because the file system then commits their fsyncs together.
 const MAX_WRITE_COST: u64 = 72 << 20;
+/// The overdue writes of other classes may have this cost whatever uploads have taken.
+const RESERVED_WRITE_COST: u64 = MAX_WRITE_COST / 4;
 /// The time per byte is an average over about this cost.
 const AVERAGE_COST: f64 = (16 << 20) as f64;
 /// The time per byte halves after this long without a read, so that a past stall is retested.
@@ -76,7 +78,23 @@ pub struct DiskJob {
     pub is_write: bool,
 }
 
+/// A job that cannot start delays only the later jobs of its kind.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum JobKind {
+    Upload,
+    Read,
+    OtherWrite,
+}
+
 impl DiskJob {
+    fn get_kind(&self) -> JobKind {
+        match (self.class, self.is_write) {
+            (_, false) => JobKind::Read,
+            (DiskClass::Upload, true) => JobKind::Upload,
+            (_, true) => JobKind::OtherWrite,
+        }
+    }
+
     fn get_cost(&self) -> u64 {
         self.byte_count + SEEK_BYTES
     }
@@ -146,23 +164,34 @@ impl DiskQueue {
 
     /// Returns a job that may start now. Call it until `None` after every input.
     pub fn poll_start(&mut self, now: BootTime) -> Option<DiskTicket> {
-        // Uploads precede every deadline, so in one queue their backlog would starve the others.
-        let mut first_jobs = [true, false].into_iter().filter_map(|is_upload| {
-            self.waiting.iter().find(|(_, job)| (job.class == DiskClass::Upload) == is_upload)
-        });
-        let (&ticket, &job) = first_jobs.find(|(_, job)| self.can_start_job(now, job))?;
+        let first_jobs = [JobKind::Upload, JobKind::Read, JobKind::OtherWrite]
+            .into_iter()
+            .filter_map(|kind| self.waiting.iter().find(|(_, job)| job.get_kind() == kind));
+        let (&ticket, &job) = first_jobs
+            .filter(|(ticket, job)| self.can_start_job(now, ticket.deadline, job))
+            .min_by_key(|(ticket, _)| **ticket)?;
         self.update_busy_fraction(now);
         self.waiting.remove(&ticket);
         self.running.insert(ticket, (job, now));
         Some(ticket)
     }
 
-    fn can_start_job(&self, now: BootTime, job: &DiskJob) -> bool {
-        let jobs = self.running.values().filter(|(other, _)| other.is_write == job.is_write);
-        let running_cost: u64 = jobs.map(|(other, _)| other.get_cost()).sum();
-        let max_cost = if job.is_write { MAX_WRITE_COST } else { MAX_READ_COST };
-        let is_paused = now < self.paused_until && !job.class.is_urgent();
-        !is_paused && (running_cost == 0 || running_cost + job.get_cost() <= max_cost)
+    fn can_start_job(&self, now: BootTime, deadline: BootTime, job: &DiskJob) -> bool {
+        let fits = |kinds: &[JobKind], max_cost| {
+            let jobs = self.running.values().filter(|(other, _)| kinds.contains(&other.get_kind()));
+            let running_cost: u64 = jobs.map(|(other, _)| other.get_cost()).sum();
+            running_cost == 0 || running_cost + job.get_cost() <= max_cost
+        };
+        let has_capacity = match job.get_kind() {
+            JobKind::Read => fits(&[JobKind::Read], MAX_READ_COST),
+            kind => {
+                fits(&[JobKind::Upload, JobKind::OtherWrite], MAX_WRITE_COST)
+                    || kind == JobKind::OtherWrite
+                        && deadline <= now
+                        && fits(&[kind], RESERVED_WRITE_COST)
+            }
+        };
+        has_capacity && (now >= self.paused_until || job.class.is_urgent())
     }
 
     /// Ends a running job, or withdraws a waiting one.

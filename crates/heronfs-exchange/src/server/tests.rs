@@ -211,3 +211,18 @@ fn backlog_of_uploads_delays_no_read() {
     let read = queue.submit_job(now, build_read(DiskClass::Reader(Duration::ZERO)));
     assert_eq!(queue.poll_start(now), Some(read));
 }
+
+#[test]
+fn repair_write_behind_a_backlog_of_uploads_delays_no_read_and_starts_at_its_deadline() {
+    let (mut queue, start) = (DiskQueue::default(), BootTime::ZERO);
+    for _ in 0..64 {
+        queue.submit_job(start, DiskJob { is_write: true, ..build_read(DiskClass::Upload) });
+    }
+    while queue.poll_start(start).is_some() {}
+    let class = DiskClass::Replication(TrafficClass::Repair);
+    let write = queue.submit_job(start, DiskJob { is_write: true, ..build_read(class) });
+    let now = start + Duration::from_millis(500);
+    let read = queue.submit_job(now, build_read(DiskClass::Reader(Duration::from_secs(1))));
+    assert_eq!([queue.poll_start(now), queue.poll_start(now)], [Some(read), None]);
+    assert_eq!(queue.poll_start(start + Duration::from_secs(1)), Some(write));
+}

@@ -6,12 +6,14 @@
 use std::fs::File;
 use std::io;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use heronfs_proto::consensus::AcceptedWrites;
 use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
 
-use super::file::open_private_file;
+use super::file::{open_private_file, sync_parent_directory};
+use super::is_out_of_space;
 
 /// The reserve is allocated and released in steps of this size. btrfs frees only whole extents.
 pub(super) const STEP_BYTES: u64 = 1 << 20;
@@ -25,6 +27,7 @@ const FULLY_RESERVED_BYTES: u64 = 64 << 20;
 const MIN_BYTES: u64 = 4 << 20;
 /// The reserve grows only into free space beyond this, so that it does not take back a release.
 const MIN_FREE_BYTES: u64 = 4 << 20;
+const GROWTH_FREE_BYTES: u64 = MIN_FREE_BYTES + STEP_BYTES;
 
 /// The file that holds the space.
 #[derive(Debug)]
@@ -33,21 +36,31 @@ pub(super) struct Reserve {
     /// The target size that the file is known to have, or 0. It saves system calls in each flush.
     /// The lock is held while the file is resized.
     reached_bytes: Mutex<u64>,
+    /// A write has lacked space since the target size was last reached.
+    has_lacked_space: AtomicBool,
 }
 
 impl Reserve {
     pub(super) fn new(path: PathBuf) -> Self {
-        Self { path, reached_bytes: Mutex::new(0) }
+        Self { path, reached_bytes: Mutex::new(0), has_lacked_space: AtomicBool::new(false) }
     }
 
     /// Gives one step back to the file system. Returns `false` if the reserve is empty.
     pub(super) fn release_step(&self) -> io::Result<bool> {
         let mut reached_bytes = self.reached_bytes.lock();
         *reached_bytes = 0;
+        self.has_lacked_space.store(true, Ordering::Relaxed);
         let file = open_private_file(&self.path)?;
         let length = file.metadata()?.len();
-        file.set_len(length.saturating_sub(STEP_BYTES))?;
-        file.sync_all()?;
+        match file.set_len(length.saturating_sub(STEP_BYTES)) {
+            // At its quota, btrfs refuses a truncation and permits an unlink.
+            Err(error) if is_out_of_space(&error) => {
+                drop(file);
+                std::fs::remove_file(&self.path)?;
+                sync_parent_directory(&self.path)?;
+            }
+            result => result.and_then(|()| file.sync_all())?,
+        }
         Ok(length > 0)
     }
 
@@ -61,7 +74,8 @@ impl Reserve {
         // Without a free inode, or without `fallocate`, only the free space counts.
         let reserved_bytes = self.resize_file(target_bytes).unwrap_or(0);
         *reached_bytes = if reserved_bytes >= target_bytes { target_bytes } else { 0 };
-        Ok(match reserved_bytes + count_free_bytes(database)? {
+        self.has_lacked_space.fetch_and(*reached_bytes == 0, Ordering::Relaxed);
+        Ok(match reserved_bytes + self.count_usable_bytes(database)? {
             usable_bytes if usable_bytes < MIN_BYTES => AcceptedWrites::None,
             usable_bytes if usable_bytes < target_bytes / 2 => AcceptedWrites::Removals,
             _ => AcceptedWrites::All,
@@ -75,14 +89,38 @@ impl Reserve {
         if length > target_bytes + BASE_BYTES {
             file.set_len(target_bytes)?;
         }
-        while length < target_bytes
-            && count_free_bytes(&file)? >= MIN_FREE_BYTES + STEP_BYTES
-            && fallocate(&file, FallocateFlags::empty(), length, STEP_BYTES).is_ok()
-        {
+        while length < target_bytes && self.count_usable_bytes(&file)? >= GROWTH_FREE_BYTES {
+            if let Err(error) = allocate_step(&file, length) {
+                self.has_lacked_space.fetch_or(is_out_of_space(&error), Ordering::Relaxed);
+                break;
+            }
             length += STEP_BYTES;
         }
         count_allocated_bytes(&file)
     }
+
+    /// Returns the free space beside `file`. After a lack of space it tests the first
+    /// [`GROWTH_FREE_BYTES`] with an allocation, because `fstatvfs` does not show every quota.
+    fn count_usable_bytes(&self, file: &File) -> io::Result<u64> {
+        let free_bytes = count_free_bytes(file)?;
+        if free_bytes < GROWTH_FREE_BYTES || !self.has_lacked_space.load(Ordering::Relaxed) {
+            return Ok(free_bytes);
+        }
+        let (path, mut allocated_bytes) = (self.path.with_extension("probe"), 0);
+        let result = open_private_file(&path).and_then(|probe| {
+            std::fs::remove_file(&path)?;
+            while allocated_bytes < GROWTH_FREE_BYTES {
+                allocate_step(&probe, allocated_bytes)?;
+                allocated_bytes += STEP_BYTES;
+            }
+            Ok(())
+        });
+        Ok(if result.is_err_and(|it| is_out_of_space(&it)) { allocated_bytes } else { free_bytes })
+    }
+}
+
+fn allocate_step(file: &File, offset: u64) -> io::Result<()> {
+    Ok(fallocate(file, FallocateFlags::empty(), offset, STEP_BYTES)?)
 }
 
 fn compute_target_bytes(database_bytes: u64) -> u64 {

@@ -15,8 +15,11 @@ use super::data_plane::DataPlane;
 use super::disk::{Disk, Priority};
 
 const POSITION_FILE: &str = "scrub.state";
-/// The scrub never reads faster than this, in bytes per second, also when it catches up.
-const MAX_RATE: f64 = 16e6;
+/// The scrub catches up at this rate in bytes per second, or at twice its regular rate if that is higher.
+const CATCH_UP_RATE: f64 = 16e6;
+/// For that rate, a chunk costs its length and this many bytes for its seek.
+const SEEK_BYTES: u32 = 128 << 10;
+const MIN_UPDATE_INTERVAL: Duration = Duration::from_millis(250);
 /// New chunks delay the next check of an old one by up to a pass.
 const PASSES_PER_PERIOD: u32 = 2;
 /// The longest interval between two chunks.
@@ -33,12 +36,21 @@ struct Position {
     due_at: SystemTime,
 }
 
+fn get_chunk_interval(period: Duration, chunk_count: u64) -> Duration {
+    (period / PASSES_PER_PERIOD).div_f64(chunk_count.max(1) as f64).min(MAX_CHUNK_INTERVAL)
+}
+
+/// Returns the shortest pause after the check of `length` bytes, one of `chunk_count` chunks.
+fn get_min_pause(length: u32, period: Duration, chunk_count: u64) -> Duration {
+    let pause = Duration::from_secs_f64(f64::from(length + SEEK_BYTES) / CATCH_UP_RATE);
+    pause.min(get_chunk_interval(period, chunk_count) / 2)
+}
+
 impl Position {
     /// Returns when the next of `chunk_count` chunks is due. The scrub is at most one pass behind, and
     /// never ahead of a clock that was set back.
     fn get_next_time(&mut self, now: SystemTime, period: Duration, chunk_count: u64) -> SystemTime {
-        let interval =
-            (period / PASSES_PER_PERIOD).div_f64(chunk_count.max(1) as f64).min(MAX_CHUNK_INTERVAL);
+        let interval = get_chunk_interval(period, chunk_count);
         let earliest = now.checked_sub(interval.mul_f64(chunk_count as f64)).unwrap_or(now);
         self.due_at = self.due_at.clamp(earliest.max(SystemTime::UNIX_EPOCH).min(now), now);
         self.due_at + interval
@@ -69,19 +81,24 @@ pub(super) async fn run_background_scrub(
     let mut stored: Option<Position> = record.ok().and_then(|record| decode_record(&record).ok());
     let due_at = initial_cursor.map_or_else(SystemTime::now, |_| SystemTime::UNIX_EPOCH);
     let mut position = stored.unwrap_or(Position { cursor: None, due_at });
-    let min_delay = Duration::from_secs_f64(store.chunk_size().bytes() as f64 / MAX_RATE);
-    let update_interval = (period / 1000).min(MAX_UPDATE_INTERVAL).max(min_delay);
+    let update_interval = (period / 1000).clamp(MIN_UPDATE_INTERVAL, MAX_UPDATE_INTERVAL);
     let (mut next_write_at, mut pass_chunk_count) = (Instant::now(), 0);
+    let mut pass_deadline = Instant::now().checked_add(period);
     loop {
         // The withdrawal of corrupt chunks must not slow the rest of the pass.
         pass_chunk_count = store.get_usage().chunk_count.max(pass_chunk_count);
         let now = SystemTime::now();
         let next_time = position.get_next_time(now, period, pass_chunk_count);
-        let delay = next_time.duration_since(now).unwrap_or_default();
+        let mut delay = next_time.duration_since(now).unwrap_or_default().min(update_interval);
         if delay.is_zero() {
             let (cursor, is_new_pass) = find_next_chunk(store, position.cursor);
+            let length = cursor.and_then(|chunk_id| store.get_chunk_length(chunk_id));
+            delay =
+                length.map_or(update_interval, |it| get_min_pause(it, period, pass_chunk_count));
             if is_new_pass {
-                pass_chunk_count = 0;
+                (pass_chunk_count, pass_deadline) = (0, Instant::now().checked_add(period));
+            } else if pass_deadline.take_if(|deadline| *deadline < Instant::now()).is_some() {
+                tracing::warn!(?directory, ?period, "the disk is too slow for `scrub-period`");
             }
             if let Some(chunk_id) = cursor {
                 plane.verify_chunk(DiskClass::Idle, chunk_id).await;
@@ -101,7 +118,7 @@ pub(super) async fn run_background_scrub(
                 tracing::debug!(%error, "cannot store the position of the scrub");
             }
         }
-        sleep(delay.clamp(min_delay, update_interval)).await;
+        sleep(delay).await;
     }
 }
 
@@ -162,5 +179,27 @@ mod tests {
         };
         let times = [start - period, start + period / 4, start + period * 9];
         assert_eq!(times.map(count_due_chunks), [0, 50, 100]);
+    }
+
+    /// The clock is paused, so the test measures only the pauses of the scrub.
+    #[tokio::test(start_paused = true)]
+    async fn overdue_pass_over_small_chunks_takes_less_than_the_period() {
+        let (directory, plane, mut commands) = DataPlane::create_for_test(&Handle::current());
+        let (store, period) = (plane.disk.store().clone(), Duration::from_secs(10));
+        let chunk_ids = Vec::from_iter((0..100).map(|sequence| ChunkId {
+            blob_id: BlobId { volume_id: VolumeId(1), epoch: 1, sequence },
+            index: 0,
+        }));
+        for &chunk_id in &chunk_ids {
+            let block_hashes = hash_blocks(store.chunk_size(), 0, b"x");
+            store.write_verified_chunk(chunk_id, &[b"x"], block_hashes).unwrap();
+        }
+        let (disk, path, start) = (plane.disk.clone(), directory.path().into(), Instant::now());
+        tokio::spawn(run_background_scrub(plane.into(), disk, path, Some(chunk_ids[0]), period));
+        // Each chunk is a segment, which the scrub reports to the core.
+        for _ in chunk_ids {
+            commands.recv().await.unwrap();
+        }
+        assert!(start.elapsed() < period, "the pass took {:?}", start.elapsed());
     }
 }

@@ -130,13 +130,16 @@ async fn restore_chunk(
         }
         result => result.map(|()| Some(chunk)),
     };
-    let Some(chunk) = disk.run_queued(job, verify).await? else { return Ok(()) };
+    let Some(chunk) = disk.run_chunk_job(job, verify).await.unwrap_or(Ok(None))? else {
+        return Ok(());
+    };
     let begin_restore = move |core: &mut PeerCore| core.begin_restore(BootTime::now(), chunk_id);
     if plane.core.access_core(begin_restore).await != Some(true) {
         return Ok(());
     }
     let restore = move |store: &Store| store.restore_chunk(&chunk).map(|()| chunk.length);
-    let result = disk.run_blocking(Priority::Foreground, restore).await;
+    let result = disk.run_chunk_operation(Priority::Foreground, restore).await;
+    let result = result.unwrap_or(Err(StoreError::NotFound(chunk_id)));
     let length = result.as_ref().ok().copied();
     plane.core.send_input(PeerInput::RestoreFinished(chunk_id, length)).await;
     result.map(drop)
@@ -159,7 +162,8 @@ pub(super) async fn count_chunk_files(plane: Arc<DataPlane>, token: RequestToken
     for disk in plane.disks.list_disks() {
         let result = match disk.get_failure().filter(|_| plane.disks.is_withdrawn(disk)) {
             Some(failure) => Err(failure.cause),
-            None => disk.run_blocking(Priority::Foreground, count_files).await,
+            None => (disk.run_chunk_operation(Priority::Foreground, count_files).await)
+                .unwrap_or_else(|| Err("a disk has failed".to_owned())),
         };
         if result != Ok(0) {
             disk.condition.scan_request.notify_one();

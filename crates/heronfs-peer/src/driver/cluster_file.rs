@@ -4,7 +4,7 @@ use std::path::Path;
 
 use heronfs_net::Credential;
 use heronfs_proto::codec::{decode_record, encode_record};
-use heronfs_store::write_file_atomically;
+use heronfs_store::{StoreError, read_file_if_present, write_file_atomically};
 
 use super::PeerError;
 use super::unbound_directory::check_unbound_directory;
@@ -12,8 +12,9 @@ use crate::PeerConfig;
 
 const CLUSTER_FILE: &str = "cluster";
 
-fn load_cluster_id(data_directory: &Path) -> Option<String> {
-    decode_record(&std::fs::read(data_directory.join(CLUSTER_FILE)).ok()?).ok()
+fn load_cluster_id(data_directory: &Path) -> Result<Option<String>, StoreError> {
+    let record = read_file_if_present(&data_directory.join(CLUSTER_FILE))?;
+    Ok(record.and_then(|record| decode_record(&record).ok()))
 }
 
 /// Fails if the data directory belongs to another cluster than `credential`. It changes nothing.
@@ -21,7 +22,7 @@ pub(super) fn check_cluster_id(
     config: &PeerConfig,
     credential: &Credential,
 ) -> Result<(), PeerError> {
-    match load_cluster_id(&config.data_directory) {
+    match load_cluster_id(&config.data_directory)? {
         None => check_unbound_directory(config, credential),
         Some(_) => check_stored_cluster_id(&config.data_directory, &credential.cluster_id()),
     }
@@ -32,7 +33,7 @@ pub(super) fn check_stored_cluster_id(
     data_directory: &Path,
     cluster_id: &str,
 ) -> Result<(), PeerError> {
-    match load_cluster_id(data_directory) {
+    match load_cluster_id(data_directory)? {
         Some(stored_id) if stored_id != cluster_id => Err(PeerError::InvalidSetting(format!(
             "data directory {data_directory:?} belongs to cluster {stored_id}, but the credential \
              to cluster {cluster_id}; use that cluster's credential, or an empty directory"
@@ -44,7 +45,7 @@ pub(super) fn check_stored_cluster_id(
 /// Records `cluster_id` in a locked directory that has none. A peer runs on a read-only disk too.
 pub(super) fn adopt_cluster_id(data_directory: &Path, cluster_id: &str) {
     let path = data_directory.join(CLUSTER_FILE);
-    if load_cluster_id(data_directory).is_none()
+    if matches!(load_cluster_id(data_directory), Ok(None))
         && let Err(error) = write_file_atomically(&path, &encode_record(&cluster_id))
     {
         tracing::warn!(%error, "cannot record the cluster of the data directory");

@@ -215,6 +215,9 @@ impl ControlLoop {
             PeerOutput::Delete(segment_id, chunks) => {
                 self.bulk_runtime.spawn(self.plane.clone().delete_chunks(segment_id, chunks));
             }
+            PeerOutput::Withdraw(segment_id, chunks) => {
+                self.bulk_runtime.spawn(self.plane.clone().forget_chunks(segment_id, chunks));
+            }
             PeerOutput::ReadChunks(read) => {
                 self.bulk_runtime.spawn(self.plane.clone().read_chunks(read));
             }

@@ -104,13 +104,20 @@ impl DataPlane {
             (stored_ids, result)
         };
         let job = DiskJob { class, byte_count, is_write: true };
-        let (stored_ids, result) = disk.run_queued(job, write).await;
+        let outcome = disk.run_chunk_job(job, write).await;
         super::memory::record_transfer_end();
+        let Some((stored_ids, result)) = outcome else {
+            return (Vec::new(), Err(UploadFailure::Disk));
+        };
+        for &chunk_id in &stored_ids {
+            // A repetition of a slow write can have gone to another disk.
+            self.disks.defer_to_other_disk(disk, chunk_id);
+        }
         if disk.store().needs_spare_files() {
             let disk = disk.clone();
             // The writes report the errors of the disk.
             tokio::spawn(async move {
-                disk.run_blocking(Priority::Foreground, Store::refill_spare_files).await
+                disk.run_chunk_operation(Priority::Write, Store::refill_spare_files).await
             });
         }
         let result = match result {
@@ -144,15 +151,18 @@ impl DataPlane {
         let Some(disk) = self.disks.find_disk(chunk_id) else { return VerifyOutcome::Unknown };
         let byte_count = disk.store().get_chunk_length(chunk_id).unwrap_or(0).into();
         let job = DiskJob { class, byte_count, is_write: false };
-        let outcome = disk.run_queued(job, verify).await;
+        let outcome = disk.run_chunk_job(job, verify).await.unwrap_or(VerifyOutcome::Unknown);
         if outcome == VerifyOutcome::Lost {
             self.withdraw_chunk(disk, chunk_id).await;
         }
         outcome
     }
 
+    /// Reports that `disk` has lost `chunk_id`, unless another disk has it.
     pub(super) async fn withdraw_chunk(&self, disk: &Disk, chunk_id: ChunkId) {
-        self.core.send_input(PeerInput::ChunkLost(chunk_id)).await;
+        if !self.disks.defer_to_other_disk(disk, chunk_id) {
+            self.core.send_input(PeerInput::ChunkLost(chunk_id)).await;
+        }
         disk.condition.scan_request.notify_one();
     }
 
@@ -190,7 +200,8 @@ impl DataPlane {
         let read = move |store: &Store| {
             Vec::from_iter(chunk_ids.into_iter().map(|id| (id, read_chunk_hash(store, id))))
         };
-        let results = disk.run_queued(DiskJob { class, byte_count, is_write: false }, read).await;
+        let job = DiskJob { class, byte_count, is_write: false };
+        let results = disk.run_chunk_job(job, read).await.unwrap_or_default();
         for &(chunk_id, _) in results.iter().filter(|(_, it)| *it == Err(VerifyOutcome::Lost)) {
             tracing::error!(%chunk_id, "withdrawing a chunk whose trailer is unreadable");
             self.withdraw_chunk(disk, chunk_id).await;
@@ -198,24 +209,40 @@ impl DataPlane {
         results.into_iter().filter_map(|(chunk_id, hash)| Some((chunk_id, hash.ok()?))).collect()
     }
 
-    pub(super) async fn delete_chunks(self: Arc<Self>, segment_id: SegmentId, chunks: ChunkBitmap) {
+    /// Performs a [`crate::PeerOutput::Withdraw`]. The chunk scan restores each intact file.
+    pub(super) async fn forget_chunks(self: Arc<Self>, segment_id: SegmentId, chunks: ChunkBitmap) {
         let guard = self.disks.move_lock.read().await;
         for disk in self.disks.list_disks() {
+            for chunk_id in disk.list_stored_chunks(segment_id, chunks) {
+                disk.store().remove_from_inventory(chunk_id);
+                disk.condition.scan_request.notify_one();
+            }
+        }
+        drop(guard);
+        self.core.send_input(PeerInput::DeleteFinished(segment_id, chunks)).await;
+    }
+
+    /// Performs a [`crate::PeerOutput::Delete`].
+    pub(super) async fn delete_chunks(self: Arc<Self>, segment_id: SegmentId, chunks: ChunkBitmap) {
+        let guard = self.disks.move_lock.read().await;
+        let deletions = self.disks.list_disks().iter().map(|disk| async move {
             let chunk_ids = disk.list_stored_chunks(segment_id, chunks);
             if chunk_ids.is_empty() {
-                continue;
+                return;
             }
-            let condition = disk.condition.clone();
+            let (condition, running) = (disk.condition.clone(), disk.running.clone());
             let delete = move |store: &Store| {
                 for chunk_id in chunk_ids {
+                    let _running = running.start_operation();
                     if let Err(error) = store.delete_chunk(chunk_id) {
                         condition.mark_obsolete(chunk_id);
                         tracing::warn!(%chunk_id, %error, "cannot delete a chunk");
                     }
                 }
             };
-            disk.run_blocking(Priority::Background, delete).await;
-        }
+            disk.run_chunk_operation(Priority::Background, delete).await;
+        });
+        futures::future::join_all(deletions).await;
         drop(guard);
         self.core.send_input(PeerInput::DeleteFinished(segment_id, chunks)).await;
     }
@@ -248,15 +275,13 @@ pub(super) fn classify_check(
         Err(_) if store.get_chunk_length(chunk_id).is_none() => VerifyOutcome::Unknown,
         Err(error) if error.is_resource_shortage() => VerifyOutcome::Unknown,
         Err(StoreError::Corrupt { .. }) => {
-            // The peer may exit before the deletion that follows the withdrawal, and would then
-            // count the file again. The chunk scan reports and marks a file that remains.
+            // The next start would count the file again. The chunk scan reports and marks a file that remains.
             let _ = store.delete_chunk(chunk_id);
             VerifyOutcome::Lost
         }
         // The disk monitor stops every copy from counting while that lasts.
         Err(_) if store.check_directory().is_err() => VerifyOutcome::Unknown,
-        // The error may be transient, and the file the last copy. Outside the inventory, the
-        // deletion that follows the withdrawal does not remove it.
+        // The error may be transient, and the file the last copy.
         Err(_) if store.forget_chunk(chunk_id) => VerifyOutcome::Lost,
         Err(_) => VerifyOutcome::Unknown,
     }

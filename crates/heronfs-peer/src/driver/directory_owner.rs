@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use heronfs_net::IDENTITY_FILE_NAME;
 use heronfs_proto::codec::{decode_record, encode_record};
-use heronfs_store::write_file_atomically;
+use heronfs_store::{StoreError, read_file_if_present, write_file_atomically};
 use serde::{Deserialize, Serialize};
 
 use super::PeerError;
@@ -33,8 +33,9 @@ fn decode_path(bytes: &[u8]) -> &Path {
     Path::new(OsStr::from_bytes(bytes))
 }
 
-fn load_owner(directory: &Path) -> Option<DirectoryOwner> {
-    decode_record(&std::fs::read(directory.join(OWNER_FILE)).ok()?).ok()
+fn load_owner(directory: &Path) -> Result<Option<DirectoryOwner>, StoreError> {
+    let record = read_file_if_present(&directory.join(OWNER_FILE))?;
+    Ok(record.and_then(|record| decode_record(&record).ok()))
 }
 
 /// Returns the highest ancestor on the device of `directory`. A bind mount onto itself, as systemd's
@@ -50,13 +51,15 @@ fn find_mount_point(directory: &Path) -> std::io::Result<PathBuf> {
 /// `data_directory`, which would lose the chunks that both have. The directories of a peer whose
 /// identity is lost belong to nobody. It changes nothing.
 pub(super) fn check_owner(directory: &Path, data_directory: &Path) -> Result<(), PeerError> {
-    let read_identity = |directory: &Path| std::fs::read(directory.join(IDENTITY_FILE_NAME)).ok();
-    let local_identity = read_identity(data_directory);
+    let read_identity =
+        |directory: &Path| read_file_if_present(&directory.join(IDENTITY_FILE_NAME));
+    let local_identity = read_identity(data_directory)?;
     let is_foreign =
-        |owner: &Path| read_identity(owner).is_some_and(|it| Some(it) != local_identity);
-    let (owner, file_name) = match load_owner(directory) {
-        _ if is_foreign(directory) => (directory.to_owned(), IDENTITY_FILE_NAME),
-        Some(owner) if is_foreign(decode_path(&owner.data_directory)) => {
+        |owner: &Path| read_identity(owner).map(|it| it.is_some() && it != local_identity);
+    let (owner, file_name) = match load_owner(directory)? {
+        _ if is_foreign(directory)? => (directory.to_owned(), IDENTITY_FILE_NAME),
+        // An identity that cannot be read, such as that of another user's peer, is not lost.
+        Some(owner) if is_foreign(decode_path(&owner.data_directory)).unwrap_or(true) => {
             (decode_path(&owner.data_directory).to_owned(), OWNER_FILE)
         }
         _ => return Ok(()),
@@ -76,9 +79,10 @@ pub(super) struct KnownDirectories<'a> {
 }
 
 impl<'a> KnownDirectories<'a> {
-    pub(super) fn load(data_directory: &'a Path) -> Self {
-        let record = std::fs::read(data_directory.join(KNOWN_DIRECTORIES_FILE)).unwrap_or_default();
-        Self { data_directory, entries: decode_record(&record).unwrap_or_default() }
+    pub(super) fn load(data_directory: &'a Path) -> Result<Self, StoreError> {
+        let record = read_file_if_present(&data_directory.join(KNOWN_DIRECTORIES_FILE))?;
+        let entries = decode_record(&record.unwrap_or_default()).unwrap_or_default();
+        Ok(Self { data_directory, entries })
     }
 
     fn get_mount_point(&self, directory: &Path) -> Option<&PathBytes> {
@@ -97,7 +101,8 @@ impl<'a> KnownDirectories<'a> {
         let name = directory.display();
         let actual =
             find_mount_point(directory).map_err(|error| format!("cannot open {name}: {error}"))?;
-        let is_copy = load_owner(directory).is_some_and(|owner| owner.mount_point == *expected);
+        let owner = load_owner(directory).map_err(|error| error.to_string())?;
+        let is_copy = owner.is_some_and(|owner| owner.mount_point == *expected);
         let expected = decode_path(expected);
         if expected != actual && expected.starts_with(&actual) && !is_copy {
             return Err(format!("cannot use {name}: no disk is mounted at {}", expected.display()));
@@ -123,7 +128,7 @@ impl<'a> KnownDirectories<'a> {
         }
         let owner =
             DirectoryOwner { data_directory: encode_path(self.data_directory), mount_point };
-        if load_owner(directory).as_ref() != Some(&owner) {
+        if load_owner(directory)?.as_ref() != Some(&owner) {
             write_file_atomically(&directory.join(OWNER_FILE), &encode_record(&owner))?;
         }
         Ok(())

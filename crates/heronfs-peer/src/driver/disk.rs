@@ -16,12 +16,13 @@ use heronfs_store::Store;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::{Notify, oneshot};
+use tokio_util::sync::CancellationToken;
 
 use super::running_operations::RunningOperations;
 
 /// A blocking thread exits after this long without work, so an idle peer has none.
 pub(super) const THREAD_KEEP_ALIVE: Duration = Duration::from_secs(1);
-/// The fsyncs and reads of one disk that may overlap.
+/// The fsyncs of one disk that may overlap, and likewise its reads.
 const MAX_FOREGROUND_THREAD_COUNT: usize = 16;
 /// The confirmations of copies that may wait for one disk at once.
 const MAX_CHECK_THREAD_COUNT: usize = 4;
@@ -40,6 +41,8 @@ pub(super) enum Priority {
     Background,
     /// A writer waits at most 2 s for it, so it must not queue behind the fsyncs of chunks.
     Check,
+    /// The write of an upload or a repair. Over 100 small ones can wait for these threads.
+    Write,
 }
 
 /// The store, the queue of its disk, and the threads that may block on it.
@@ -49,7 +52,7 @@ pub(super) struct Disk {
     /// The runtime whose workers read from the page cache, and run the timers of the queue.
     workers: Handle,
     /// The blocking threads of each [`Priority`].
-    pools: [Handle; 3],
+    pools: [Handle; 4],
     state: Arc<Mutex<QueueState>>,
     pub running: RunningOperations,
     pub condition: Arc<DiskCondition>,
@@ -65,6 +68,8 @@ pub(super) struct DiskCondition {
     /// Requests a scan for chunk files that are not in the inventory.
     pub scan_request: Notify,
     pub failure: Mutex<Option<DiskFailure>>,
+    /// It is canceled while the disk is withdrawn.
+    withdrawal: Mutex<CancellationToken>,
 }
 
 impl DiskCondition {
@@ -114,7 +119,7 @@ impl Drop for Turn {
 
 /// Builds the runtimes of one disk, in the order of [`Priority`]. They are used only for their blocking
 /// threads, which a hung disk takes. An unprivileged thread cannot raise its priority again.
-pub(super) fn build_thread_pools() -> io::Result<[Runtime; 3]> {
+pub(super) fn build_thread_pools() -> io::Result<[Runtime; 4]> {
     let build_pool = |name: &str, max_thread_count, niceness| {
         Builder::new_current_thread()
             .thread_name(name)
@@ -132,6 +137,7 @@ pub(super) fn build_thread_pools() -> io::Result<[Runtime; 3]> {
         build_pool("disk", MAX_FOREGROUND_THREAD_COUNT, 0)?,
         build_pool("background", MAX_BACKGROUND_THREAD_COUNT, BACKGROUND_NICENESS)?,
         build_pool("check", MAX_CHECK_THREAD_COUNT, 0)?,
+        build_pool("disk-write", MAX_FOREGROUND_THREAD_COUNT, 0)?,
     ])
 }
 
@@ -160,7 +166,7 @@ impl Disk {
         store: Store,
         data_directory: &Path,
         workers: Handle,
-        pools: [Handle; 3],
+        pools: [Handle; 4],
     ) -> Self {
         let statistics = open_device_statistics(data_directory).ok();
         let state = Arc::new(Mutex::new(QueueState { statistics, ..QueueState::default() }));
@@ -231,6 +237,7 @@ impl Disk {
             DiskClass::Idle | DiskClass::Replication(TrafficClass::Background) if job.is_write => {
                 Priority::Background
             }
+            _ if job.is_write => Priority::Write,
             // Users' reads wait for every other read, so none of them may wait for a busy CPU.
             _ => Priority::Foreground,
         };
@@ -239,6 +246,52 @@ impl Disk {
             (operation(store), drop(turn)).0
         })
         .await
+    }
+
+    /// Empties the inventory without accessing the disk, and returns its chunks. Each job and
+    /// operation on chunks ends with `None`, until [`Self::end_withdrawal`].
+    pub(super) fn begin_withdrawal(&self) -> Vec<ChunkId> {
+        let withdrawal = self.condition.withdrawal.lock();
+        withdrawal.cancel();
+        self.store.forget_all_chunks()
+    }
+
+    pub(super) fn end_withdrawal(&self) {
+        let mut withdrawal = self.condition.withdrawal.lock();
+        if withdrawal.is_cancelled() {
+            *withdrawal = CancellationToken::new();
+        }
+    }
+
+    /// Returns the token of the next withdrawal, and an `operation` that afterwards neither starts
+    /// nor changes the inventory.
+    fn bind_to_withdrawal<T, F: FnOnce(&Store) -> T>(
+        &self,
+        operation: F,
+    ) -> (CancellationToken, impl FnOnce(&Store) -> Option<T> + use<T, F>) {
+        let withdrawal = self.condition.withdrawal.lock();
+        let (token, store) = (withdrawal.clone(), self.store.pin_generation());
+        (token.clone(), move |_: &Store| (!token.is_cancelled()).then(|| operation(&store)))
+    }
+
+    /// Like [`Self::run_queued`], but returns `None` as soon as the disk is withdrawn.
+    pub(super) async fn run_chunk_job<T: Send + 'static>(
+        &self,
+        job: DiskJob,
+        operation: impl FnOnce(&Store) -> T + Send + 'static,
+    ) -> Option<T> {
+        let (token, operation) = self.bind_to_withdrawal(operation);
+        token.run_until_cancelled(self.run_queued(job, operation)).await?
+    }
+
+    /// Like [`Self::run_blocking`], but returns `None` as soon as the disk is withdrawn.
+    pub(super) async fn run_chunk_operation<T: Send + 'static>(
+        &self,
+        priority: Priority,
+        operation: impl FnOnce(&Store) -> T + Send + 'static,
+    ) -> Option<T> {
+        let (token, operation) = self.bind_to_withdrawal(operation);
+        token.run_until_cancelled(self.run_blocking(priority, operation)).await?
     }
 
     /// Returns once a worker of the runtime has run a task and a timer.

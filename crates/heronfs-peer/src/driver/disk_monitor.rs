@@ -39,14 +39,17 @@ pub(super) async fn check_copies(
         if chunks.is_empty() {
             continue;
         }
-        let checked_disk = disk.clone();
-        let check_chunks = move |_: &Store| {
-            let check =
-                |(index, id, is_compared)| (index, id, check_copy(&checked_disk, id, is_compared));
+        let running = disk.running.clone();
+        let check_chunks = move |store: &Store| {
+            let check = |(index, id, is_compared)| {
+                let _running = running.start_operation();
+                (index, id, check_copy(store, id, is_compared))
+            };
             Vec::from_iter(chunks.into_iter().map(check))
         };
         let mut lost_ids = Vec::new();
-        for (index, chunk_id, result) in disk.run_blocking(Priority::Check, check_chunks).await {
+        let results = disk.run_chunk_operation(Priority::Check, check_chunks).await;
+        for (index, chunk_id, result) in results.unwrap_or_default() {
             match result {
                 Ok(hash) => {
                     intact[index] |= chunk_id.bit();
@@ -68,22 +71,20 @@ pub(super) async fn check_copies(
 
 /// Checks the file of `chunk_id`, and returns its hash if it `is_compared`.
 fn check_copy(
-    disk: &Disk,
+    store: &Store,
     chunk_id: ChunkId,
     is_compared: bool,
 ) -> Result<Option<Hash>, VerifyOutcome> {
-    let (store, _running) = (disk.store(), disk.running.start_operation());
     if is_compared && let Some(hash) = store.find_intact_hash(chunk_id) {
         return Ok(Some(hash));
     }
-    match check_file(disk, chunk_id) {
+    match check_file(store, chunk_id) {
         VerifyOutcome::Intact => is_compared.then(|| read_chunk_hash(store, chunk_id)).transpose(),
         outcome => Err(outcome),
     }
 }
 
-fn check_file(disk: &Disk, chunk_id: ChunkId) -> VerifyOutcome {
-    let (store, _running) = (disk.store(), disk.running.start_operation());
+fn check_file(store: &Store, chunk_id: ChunkId) -> VerifyOutcome {
     classify_check(store, chunk_id, &store.check_chunk_file(chunk_id))
 }
 
@@ -131,16 +132,18 @@ async fn run_monitor(plane: &DataPlane, disk: &Disk, interval: Duration, disk_ti
             let failure = hang.or_else(|| errors.borrow().clone());
             let is_readable = failure.as_ref().map(|it| it.is_readable);
             let previous = std::mem::replace(&mut *disk.condition.failure.lock(), failure);
+            let mut lost_ids = Vec::new();
+            match plane.disks.is_withdrawn(disk) {
+                true => lost_ids = disk.begin_withdrawal(),
+                false => disk.end_withdrawal(),
+            }
             if previous.map(|it| it.is_readable) != is_readable {
                 disk.condition.scan_request.notify_one();
             }
             for input in plane.disks.describe_failures() {
                 plane.core.send_input(input).await;
             }
-            // This repeats, because a write that had started can still finish.
-            if plane.disks.is_withdrawn(disk) {
-                withdraw_chunks(plane, disk, disk.store().forget_all_chunks()).await;
-            }
+            withdraw_chunks(plane, disk, lost_ids).await;
         }
     };
     tokio::join!(check_disk, report_condition);
@@ -150,6 +153,7 @@ async fn run_monitor(plane: &DataPlane, disk: &Disk, interval: Duration, disk_ti
 async fn find_disk_failure(disk: &Disk, is_probe_due: bool) -> Option<DiskFailure> {
     let check_disk = move |store: &Store| {
         store.check_directory().map_err(|error| (error, false))?;
+        store.review_quota();
         let probe_write = |()| if is_probe_due { store.probe_write() } else { Ok(()) };
         store.check_write_access().and_then(probe_write).map_err(|error| (error, true))
     };
@@ -170,7 +174,7 @@ async fn check_next_files(
 ) -> Option<ChunkId> {
     let mut has_wrapped = cursor.is_none();
     loop {
-        let checked_disk = disk.clone();
+        let running = disk.running.clone();
         let waiting = disk.running.start_operation();
         let check_batch = move |store: &Store| {
             drop(waiting);
@@ -178,12 +182,14 @@ async fn check_next_files(
             let batch_length = chunk_count.div_ceil(INTERVALS_PER_PASS).max(MIN_BATCH_LENGTH);
             let mut chunk_ids = store.list_chunks_after(cursor, batch_length);
             let next_cursor = chunk_ids.get(batch_length - 1).copied();
-            chunk_ids
-                .retain(|&chunk_id| check_file(&checked_disk, chunk_id) == VerifyOutcome::Lost);
+            chunk_ids.retain(|&chunk_id| {
+                let _running = running.start_operation();
+                check_file(store, chunk_id) == VerifyOutcome::Lost
+            });
             (next_cursor, chunk_ids)
         };
         let lost_ids;
-        (cursor, lost_ids) = disk.run_blocking(Priority::Foreground, check_batch).await;
+        (cursor, lost_ids) = disk.run_chunk_operation(Priority::Foreground, check_batch).await?;
         let is_finished =
             lost_ids.is_empty() || cursor.is_none() && std::mem::replace(&mut has_wrapped, true);
         withdraw_chunks(plane, disk, lost_ids).await;

@@ -1,10 +1,12 @@
 //! The disks of one peer. Together they hold at most one counted copy of a chunk.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use heronfs_exchange::DiskStatus;
 use heronfs_proto::{BootTime, ChunkBitmap, ChunkId, FeatureLevel, SegmentId, mix_hash};
 use heronfs_store::Usage;
+use parking_lot::Mutex;
 use tokio::sync::{RwLock, watch};
 
 use super::disk::Disk;
@@ -19,6 +21,14 @@ pub(super) struct DiskSet {
     feature_level: watch::Receiver<FeatureLevel>,
     /// A chunk's move between two disks holds it for writing, and deletions for reading.
     pub move_lock: RwLock<()>,
+    /// Held while one disk gives up a chunk because another has it, so that not both do.
+    duplicate_lock: Mutex<()>,
+}
+
+/// Returns the free space of `disk`, or 0 if a whole chunk may not fit.
+fn get_usable_bytes(disk: &Disk, usage: Usage) -> u64 {
+    let free_bytes = usage.capacity_bytes.saturating_sub(usage.used_bytes);
+    if free_bytes >= disk.store().get_max_chunk_footprint() { free_bytes } else { 0 }
 }
 
 impl DiskSet {
@@ -27,7 +37,8 @@ impl DiskSet {
         open_failures: Vec<String>,
         feature_level: watch::Receiver<FeatureLevel>,
     ) -> Self {
-        Self { disks, open_failures, feature_level, move_lock: RwLock::default() }
+        let (move_lock, duplicate_lock) = Default::default();
+        Self { disks, open_failures, feature_level, move_lock, duplicate_lock }
     }
 
     /// Returns the disks, that of the data directory first.
@@ -70,6 +81,19 @@ impl DiskSet {
         self.disks.iter().find(|disk| disk.store().get_chunk_length(chunk_id).is_some())
     }
 
+    /// Returns whether the inventory of a disk other than `disk` has `chunk_id`. If so, it removes the
+    /// chunk from that of `disk`, whose chunk scan then removes the file.
+    pub(super) fn defer_to_other_disk(&self, disk: &Disk, chunk_id: ChunkId) -> bool {
+        let _guard = self.duplicate_lock.lock();
+        let mut others =
+            self.disks.iter().filter(|it| !Arc::ptr_eq(&it.condition, &disk.condition));
+        let is_duplicate = others.any(|it| it.store().get_chunk_length(chunk_id).is_some());
+        if is_duplicate && disk.store().remove_from_inventory(chunk_id).is_some() {
+            disk.condition.scan_request.notify_one();
+        }
+        is_duplicate
+    }
+
     /// Returns the disk that has `chunk_id`, or else the one for a new chunk.
     pub(super) fn select_disk(&self, chunk_id: ChunkId) -> &Disk {
         let [first, _, ..] = &self.disks[..] else { return &self.disks[0] };
@@ -81,11 +105,11 @@ impl DiskSet {
     pub(super) fn draw_disk(&self, chunk_id: ChunkId) -> Option<&Disk> {
         let chunk_hash = mix_hash(chunk_id.segment_id().ring_key().0 ^ u64::from(chunk_id.index));
         let scores = (0..).zip(self.list_working_disks()).map(|(index, disk)| {
-            let Usage { used_bytes, capacity_bytes, .. } = disk.store().get_usage();
-            let free_bytes = capacity_bytes.saturating_sub(used_bytes);
+            let usage = disk.store().get_usage();
+            let free_bytes = usage.capacity_bytes.saturating_sub(usage.used_bytes);
             let uniform = (mix_hash(chunk_hash ^ index) >> 11) as f64 / (1u64 << 53) as f64;
             let score = (-uniform).ln_1p().abs() / free_bytes as f64;
-            ((free_bytes <= disk.store().chunk_size().bytes(), score.to_bits()), disk)
+            ((get_usable_bytes(disk, usage) == 0, score.to_bits()), disk)
         });
         scores.min_by_key(|(score, _)| *score).map(|(_, disk)| disk)
     }
@@ -100,9 +124,18 @@ impl DiskSet {
         inventory
     }
 
-    /// Returns the sums over the disks that get new chunks.
+    /// Returns the sums over the disks that get new chunks. The remainders of several disks do not
+    /// count as free, because their sum would announce space for a chunk that no disk can store.
     pub(super) fn get_usage(&self) -> Usage {
-        let usages = self.list_working_disks().map(|disk| disk.store().get_usage());
+        let has_several_disks = self.list_working_disks().count() > 1;
+        let usages = self.list_working_disks().map(|disk| {
+            let mut usage = disk.store().get_usage();
+            if has_several_disks && get_usable_bytes(disk, usage) == 0 {
+                // The excess of one disk does not reduce the free space of another either.
+                usage.capacity_bytes = usage.used_bytes;
+            }
+            usage
+        });
         let zero = Usage { chunk_count: 0, used_bytes: 0, capacity_bytes: 0 };
         usages.fold(zero, |sum, usage| Usage {
             chunk_count: sum.chunk_count + usage.chunk_count,
@@ -132,3 +165,6 @@ impl DiskSet {
         disks.iter().filter(|disk| self.disks.len() == 1 || disk.get_failure().is_none())
     }
 }
+
+#[cfg(test)]
+mod tests;

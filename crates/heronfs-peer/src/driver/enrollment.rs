@@ -156,7 +156,7 @@ async fn resolve_seed_names(seeds: &[String]) -> Vec<std::net::SocketAddr> {
 
 /// Must precede the creation of the identity file.
 pub(super) fn prepare_identity(directory: &Path) -> Result<(), PeerError> {
-    if !directory.join(IDENTITY_FILE_NAME).exists() {
+    if heronfs_store::read_file_if_present(&directory.join(IDENTITY_FILE_NAME))?.is_none() {
         reset_history(directory)?;
     }
     Ok(())

@@ -42,18 +42,21 @@ async fn move_chunk(
     let byte_count = source.store().get_chunk_length(chunk_id).unwrap_or(0).into();
     let job = DiskJob { class: DISK_CLASS, byte_count, is_write: false };
     let read = move |store: &Store| store.prepare_read(chunk_id, 0..u32::MAX)?.read_blocks();
-    let Ok((data, block_hashes)) = source.run_queued(job, read).await else { return Ok(false) };
+    let Some(Ok((data, block_hashes))) = source.run_chunk_job(job, read).await else {
+        return Ok(false);
+    };
     let _guard = plane.disks.move_lock.write().await;
     if source.store().get_chunk_length(chunk_id).is_none() {
         return Ok(true);
     }
     let write =
         move |store: &Store| store.write_chunk(chunk_id, &data, merge_hashes(&block_hashes));
-    match target.run_queued(DiskJob { is_write: true, ..job }, write).await {
-        Err(StoreError::HashMismatch { .. }) => return Ok(false),
-        result => result?,
+    match target.run_chunk_job(DiskJob { is_write: true, ..job }, write).await {
+        Some(Err(StoreError::HashMismatch { .. })) => return Ok(false),
+        result => result.unwrap_or(Err(StoreError::NotFound(chunk_id)))?,
     }
-    source.condition.mark_obsolete(chunk_id);
-    source.store().remove_from_inventory(chunk_id);
+    if plane.disks.defer_to_other_disk(source, chunk_id) {
+        source.condition.mark_obsolete(chunk_id);
+    }
     Ok(true)
 }

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use heronfs_net::Network;
 use heronfs_proto::FeatureLevel;
 use heronfs_proto::codec::{decode_record, encode_record};
-use heronfs_store::write_file_atomically;
+use heronfs_store::{read_file_if_present, write_file_atomically};
 
 use super::PeerError;
 
@@ -17,7 +17,8 @@ fn check_support(level: FeatureLevel) -> Result<FeatureLevel, PeerError> {
 
 /// Returns the level stored in `data_directory`. Neighbors restore a missing or damaged one.
 pub(super) fn load_feature_level(data_directory: &Path) -> Result<FeatureLevel, PeerError> {
-    let record = std::fs::read(data_directory.join(FEATURE_LEVEL_FILE)).unwrap_or_default();
+    let record =
+        read_file_if_present(&data_directory.join(FEATURE_LEVEL_FILE))?.unwrap_or_default();
     check_support(decode_record(&record).unwrap_or(FeatureLevel::MIN))
 }
 

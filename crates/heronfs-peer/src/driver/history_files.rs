@@ -10,7 +10,7 @@ use std::path::Path;
 use heronfs_index::PeerHistory;
 use heronfs_proto::codec::{decode_record, encode_record};
 use heronfs_proto::consensus::TARGET_VOTER_COUNT;
-use heronfs_store::{StoreError, write_file_atomically};
+use heronfs_store::{StoreError, read_file_if_present, write_file_atomically};
 
 use crate::StoredHistory;
 
@@ -24,21 +24,21 @@ const NEW_IDENTITY: &str = "new";
 pub(super) fn load_history(
     directory: &Path,
     stored_neighbor_count: usize,
-) -> Option<StoredHistory> {
-    let first_address = match std::fs::read_to_string(directory.join(FIRST_ADDRESS_FILE)) {
-        Ok(text) if text == NEW_IDENTITY => return None,
-        Err(_) if stored_neighbor_count == 0 => return None,
-        text => text.ok().and_then(|text| text.parse().ok()),
+) -> Result<Option<StoredHistory>, StoreError> {
+    let first_address = match read_file_if_present(&directory.join(FIRST_ADDRESS_FILE))? {
+        Some(text) if text == NEW_IDENTITY.as_bytes() => return Ok(None),
+        None if stored_neighbor_count == 0 => return Ok(None),
+        text => text.and_then(|text| str::from_utf8(&text).ok()?.parse().ok()),
     };
     let (has_seen_large_cluster, has_stored_log) =
-        match std::fs::read(directory.join(CLUSTER_SIZE_FILE)) {
+        match read_file_if_present(&directory.join(CLUSTER_SIZE_FILE))? {
             // A damaged record counts as a large cluster, which is the safe value.
-            Ok(record) => decode_record(&record).unwrap_or((true, false)),
-            Err(_) => (stored_neighbor_count >= TARGET_VOTER_COUNT, false),
+            Some(record) => decode_record(&record).unwrap_or((true, false)),
+            None => (stored_neighbor_count >= TARGET_VOTER_COUNT, false),
         };
     let first_address = first_address.filter(|_| !has_seen_large_cluster);
     let history = PeerHistory { first_address, has_seen_large_cluster };
-    Some(StoredHistory { history, has_stored_log })
+    Ok(Some(StoredHistory { history, has_stored_log }))
 }
 
 /// Replaces both files durably.
@@ -64,7 +64,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         std::fs::write(directory.path().join(FIRST_ADDRESS_FILE), "10.0.0.1:7400").unwrap();
         for (neighbor_count, is_large) in [(8, false), (9, true)] {
-            let history = load_history(directory.path(), neighbor_count).unwrap().history;
+            let history = load_history(directory.path(), neighbor_count).unwrap().unwrap().history;
             assert_eq!(history.has_seen_large_cluster, is_large);
             assert_eq!(history.first_address.is_none(), is_large);
         }

@@ -6,15 +6,15 @@ use heronfs_net::Network;
 use heronfs_proto::codec::{decode_record, encode_record};
 use heronfs_proto::{FeatureLevel, MAX_POSITION_COUNT};
 use heronfs_ring::PositionChoice;
-use heronfs_store::{StoreError, write_file_atomically};
+use heronfs_store::{StoreError, read_file_if_present, write_file_atomically};
 
 const POSITION_FILE: &str = "ring_positions";
 
 /// A missing or damaged file gives one position, from which the peer grows again within seconds.
-pub(super) fn load_positions(directory: &Path) -> PositionChoice {
-    let record = std::fs::read(directory.join(POSITION_FILE)).unwrap_or_default();
+pub(super) fn load_positions(directory: &Path) -> Result<PositionChoice, StoreError> {
+    let record = read_file_if_present(&directory.join(POSITION_FILE))?.unwrap_or_default();
     let (extra_count, surplus_since) = decode_record(&record).unwrap_or_default();
-    PositionChoice { extra_count, surplus_since }
+    Ok(PositionChoice { extra_count, surplus_since })
 }
 
 pub(super) fn store_positions(directory: &Path, choice: PositionChoice) -> Result<(), StoreError> {

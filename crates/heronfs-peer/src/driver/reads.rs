@@ -64,7 +64,8 @@ async fn open_blocks(
             Err(error) => ControlFlow::Break(Err(error)),
         }
     };
-    disk.run_blocking(Priority::Foreground, read_cached).await
+    let result = disk.run_chunk_operation(Priority::Foreground, read_cached).await;
+    result.unwrap_or(ControlFlow::Break(Err(StoreError::NotFound(chunk_id))))
 }
 
 pub(super) struct StoredChunks {
@@ -99,7 +100,7 @@ impl ChunkSource for StoredChunks {
                 let (class, byte_count) = (read.class, file.byte_count());
                 on_queued(disk.get_status(BootTime::now(), class, byte_count).get_total_delay());
                 let job = DiskJob { class, byte_count, is_write: false };
-                disk.run_queued(job, move |_| copy_blocks(&file)).await
+                disk.run_chunk_job(job, move |_| copy_blocks(&file)).await?
             }
         };
         result.inspect_err(|_| self.report_suspect_chunk(chunk_id)).ok()

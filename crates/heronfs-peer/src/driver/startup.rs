@@ -65,7 +65,7 @@ impl Resources {
         Ok(Self {
             network,
             stores,
-            state: Arc::new(StateWriter::load(directory)),
+            state: Arc::new(StateWriter::load(directory)?),
             index_path: directory.join(INDEX_FILE),
         })
     }
@@ -131,11 +131,11 @@ impl Resources {
         replica.absence_timeout = config.absence_timeout;
         let recent_neighbors = state.recent_neighbors;
         let core_config = CoreConfig {
-            history: load_history(&config.data_directory, recent_neighbors.len()),
+            history: load_history(&config.data_directory, recent_neighbors.len())?,
             ring: RingConfig { local, seeds, recent_neighbors, random_seed: rand::random() },
             replica,
             uptime: host.uptime,
-            positions: load_positions(&config.data_directory)
+            positions: load_positions(&config.data_directory)?
                 .limit_to(get_position_limit(&self.network)),
             has_index_database: !is_storage_peer
                 && FileStorage::new(self.index_path.clone()).exists(),

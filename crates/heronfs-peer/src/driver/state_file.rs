@@ -9,7 +9,7 @@ use std::time::Duration;
 use heronfs_proto::codec::{decode_record, encode_record};
 use heronfs_proto::{ChunkId, Contact, SegmentId};
 use heronfs_ring::PositionChoice;
-use heronfs_store::{Store, StoreError, write_file_atomically};
+use heronfs_store::{Store, StoreError, read_file_if_present, write_file_atomically};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -69,9 +69,9 @@ struct Pending {
 
 impl StateWriter {
     /// Reads the state in `data_directory`. A missing or corrupt file gives the initial state.
-    pub(super) fn load(data_directory: &Path) -> Self {
+    pub(super) fn load(data_directory: &Path) -> Result<Self, StoreError> {
         let path = data_directory.join(STATE_FILE);
-        let stored_state = std::fs::read(&path).ok().and_then(|record| {
+        let stored_state = read_file_if_present(&path)?.and_then(|record| {
             let result = decode_record(&record);
             result
                 .inspect_err(|error| tracing::warn!(?path, %error, "ignoring the state file"))
@@ -90,7 +90,12 @@ impl StateWriter {
             positions: None,
             metadata: BTreeMap::new(),
         };
-        Self { path, pending: pending.into(), has_updates: Notify::new(), write_lock: ().into() }
+        Ok(Self {
+            path,
+            pending: pending.into(),
+            has_updates: Notify::new(),
+            write_lock: ().into(),
+        })
     }
 
     /// Reads or changes the state. A change is written with the next periodic write.

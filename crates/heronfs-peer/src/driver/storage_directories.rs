@@ -91,15 +91,22 @@ impl Stores {
     /// Fails if a setting is wrong. A storage directory that has worked before and now fails does not
     /// keep the peer from serving the others.
     pub(super) fn open(config: &PeerConfig, credential: &Credential) -> Result<Self, PeerError> {
-        let mut known_directories = KnownDirectories::load(&config.data_directory);
+        let mut known_directories = KnownDirectories::load(&config.data_directory)?;
         let directories =
             Vec::from_iter([&config.data_directory].into_iter().chain(&config.storage_directories));
         let (cluster_id, mut failures) = (credential.cluster_id(), Vec::new());
         let (mut present, mut file_systems) = (Vec::new(), Vec::new());
         for (index, &directory) in directories.iter().enumerate() {
-            check_stored_cluster_id(directory, &cluster_id)?;
-            check_owner(directory, &config.data_directory)?;
             let is_required = index == 0 || !known_directories.contains(directory);
+            let ownership = check_stored_cluster_id(directory, &cluster_id)
+                .and_then(|()| check_owner(directory, &config.data_directory));
+            match ownership {
+                Err(PeerError::Store(error)) if !is_required => {
+                    failures.push(error.to_string());
+                    continue;
+                }
+                result => result?,
+            }
             if is_required {
                 create_private_directory(directory)?;
             } else if let Err(cause) = known_directories.check_disk(directory) {

@@ -104,10 +104,9 @@ pub enum PeerInput {
     PullsDelayed,
     /// Ends a restore that [`super::PeerCore::begin_restore`] accepted, like [`Self::UploadFinished`].
     RestoreFinished(ChunkId, Option<u32>),
-    /// A stored chunk is corrupt, unreadable or missing. A [`PeerOutput::Delete`] follows, which
-    /// must remove only a corrupt file.
+    /// A stored chunk is corrupt, unreadable or missing. A [`PeerOutput::Withdraw`] follows.
     ChunkLost(ChunkId),
-    /// Ends a [`PeerOutput::Delete`].
+    /// Ends a [`PeerOutput::Delete`] or a [`PeerOutput::Withdraw`].
     DeleteFinished(SegmentId, ChunkBitmap),
     /// Ends a [`PeerOutput::ReadChunks`]. Report each corrupt chunk with [`Self::ChunkLost`] first.
     ChunksRead(ChunkReadResult),
@@ -175,6 +174,8 @@ pub enum PeerOutput {
     CancelPull(ChunkId),
     /// Delete chunks from the disk.
     Delete(SegmentId, ChunkBitmap),
+    /// Stop counting chunks. An intact file must stay, because it may be the last copy.
+    Withdraw(SegmentId, ChunkBitmap),
     /// Read hashes from the disk, and re-hash chunks.
     ReadChunks(ChunkRead),
     /// Check that the files of these chunks are on the disk, to answer a request.

@@ -453,7 +453,10 @@ impl PeerCore {
                         &mut self.counters.corrupt_chunk_count
                     }
                 } += u64::from(chunks.count_ones());
-                PeerOutput::Delete(segment_id, chunks)
+                match reason {
+                    DeleteReason::Lost => PeerOutput::Withdraw(segment_id, chunks),
+                    _ => PeerOutput::Delete(segment_id, chunks),
+                }
             }
             ReplicaOutput::ReadChunks(read) => PeerOutput::ReadChunks(read),
             ReplicaOutput::PersistMetadata(segment_id, value) => {

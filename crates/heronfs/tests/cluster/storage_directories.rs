@@ -297,3 +297,29 @@ fn storage_directories_get_chunks_only_after_the_upgrade_is_final() {
     cluster.run(&["upgrade", "finalize"]).expect_success();
     assert!(store_and_count_chunks("after") > 0);
 }
+
+#[test]
+fn unreadable_file_does_not_count_as_absent_at_a_start() {
+    let (cluster, _, directories) = start_cluster();
+    let peer = &cluster.peers()[0];
+    let start_with_unreadable_file = |path: PathBuf, check: &dyn Fn(bool)| {
+        cluster.kill_peers(&[0]);
+        let saved_path = path.with_file_name("saved");
+        let is_present = fs::rename(&path, &saved_path).is_ok();
+        // A link to itself fails each read with `ELOOP`, also for root, and can be replaced.
+        std::os::unix::fs::symlink(&path, &path).unwrap();
+        check(peer.restart().is_ok());
+        fs::remove_file(&path).unwrap();
+        if is_present {
+            fs::rename(saved_path, path).unwrap();
+        }
+    };
+    for name in ["peer.state", "cluster", "cluster_size", "feature-level", "storage_directories"] {
+        let check = |has_started: bool| assert!(!has_started, "the peer has ignored {name}");
+        start_with_unreadable_file(directories[0].join(name), &check);
+    }
+    start_with_unreadable_file(directories[1].join("owner"), &|has_started| {
+        assert!(has_started);
+        wait_for_disk_warning(&cluster, true);
+    });
+}

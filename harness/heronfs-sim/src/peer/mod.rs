@@ -276,7 +276,8 @@ impl Simulation {
                     self.start_pull(host_id, chunk_id, sources, class)
                 }
                 PeerOutput::CancelPull(chunk_id) => self.cancel_pull(host_id, chunk_id),
-                PeerOutput::Delete(segment_id, chunks) => {
+                PeerOutput::Delete(segment_id, chunks)
+                | PeerOutput::Withdraw(segment_id, chunks) => {
                     self.begin_deletion(host_id, segment_id, chunks)
                 }
                 PeerOutput::ReadChunks(read) => self.begin_verification(host_id, read),
