@@ -125,7 +125,7 @@ pub fn list_index_requests() -> Vec<IndexRequest> {
         Query::ListVersions { path: file(), is_recursive: true, start_after: None, limit: 2 },
         Query::Stat { path: parse_path(".snap/s/c"), version: None },
         Query::ListPreservedFiles { directory: VolumePath::ROOT, start_after: None, limit: 2 },
-        Query::ListPlaintextBlobs { start_after: None },
+        Query::ListPlaintextBlobs { start_after: None, includes_pending: true },
         Query::GetBlobStatuses(vec![build_blob_id(2)]),
     ];
     let uploads = [

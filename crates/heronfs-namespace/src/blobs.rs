@@ -177,7 +177,7 @@ impl WritableState<'_> {
         for &blob_id in blob_ids {
             if let Some(pending) = self.find_pending_blob(owner, blob_id)? {
                 self.end_upload(blob_id, pending.deadline)?;
-                self.start_upload(blob_id, owner, pending.hash_count)?;
+                self.start_upload(blob_id, owner, pending.hash_count, pending.is_encrypted)?;
                 pending_blob_ids.push(blob_id);
             }
         }
@@ -202,7 +202,7 @@ impl WritableState<'_> {
             check_limit("the sequence number of a blob", sequence, BlobId::PACK_MARK - 1)?;
             self.header.epoch_blobs.insert(epoch, EpochBlobs::Allocated(sequence + 1));
             let blob_id = BlobId { volume_id, epoch, sequence: sequence | mark };
-            self.start_upload(blob_id, owner, 0)?;
+            self.start_upload(blob_id, owner, 0, self.rules >= ReplayRules::LEVEL_4)?;
             let pending_count = self.header.usage.pending_upload_count;
             check_limit("the number of pending uploads", pending_count, MAX_PENDING_UPLOADS)?;
             blob_ids.push(blob_id);
@@ -210,12 +210,18 @@ impl WritableState<'_> {
         Ok(blob_ids)
     }
 
-    fn start_upload(&mut self, blob_id: BlobId, owner: PeerId, hash_count: u32) -> Result<()> {
+    fn start_upload(
+        &mut self,
+        blob_id: BlobId,
+        owner: PeerId,
+        hash_count: u32,
+        is_encrypted: bool,
+    ) -> Result<()> {
         let deadline = self.header.clock.add_duration(UPLOAD_TIMEOUT);
         self.header.usage.pending_upload_count += 1;
         self.put(
             keys::blob(blob_id),
-            &BlobRecord::Pending(PendingBlob { owner, deadline, hash_count }),
+            &BlobRecord::Pending(PendingBlob { owner, deadline, hash_count, is_encrypted }),
         )?;
         Ok(self.put(keys::upload_item(deadline, blob_id), &(deadline, blob_id))?)
     }

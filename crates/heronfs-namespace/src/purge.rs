@@ -3,6 +3,7 @@
 use heronfs_proto::index::{Outcome, VersionCursor};
 use heronfs_proto::path::VolumePath;
 
+use crate::ReplayRules;
 use crate::error::Result;
 use crate::keys;
 use crate::state::WritableState;
@@ -13,6 +14,7 @@ const VERSIONS_PER_WORK_UNIT: usize = 8;
 impl WritableState<'_> {
     /// Discards the retained versions and the removed directories at and below `path`, within the work
     /// budget. It scans the retention queue from `start_after`, because only that has the key of an item.
+    /// From level 4 it then scans the superseded versions.
     pub fn purge_versions(
         &mut self,
         path: &VolumePath,
@@ -21,16 +23,29 @@ impl WritableState<'_> {
         let path = &*self.resolve_anchor(path)?;
         let previous_usage = self.header.usage;
         let mut next = Some(start_after.cloned().unwrap_or(VersionCursor(Vec::new())));
+        let mut superseded_count = 0;
         while let Some(cursor) = next.take() {
-            if !self.has_history(path)? {
+            // Superseded versions have no history records, and their queue has the higher keys.
+            let has_history = self.has_history(path)?;
+            let retained =
+                self.scan(keys::retention_queue(), &cursor.0)?.take_while(|_| has_history);
+            let superseded = self.scan(keys::superseded_queue(), &cursor.0)?;
+            let superseded = superseded.take_while(|_| self.rules >= ReplayRules::LEVEL_4);
+            let items = Vec::from_iter(retained.chain(superseded).take(VERSIONS_PER_WORK_UNIT));
+            if items.is_empty() && !has_history {
                 break;
             }
-            let items = self.scan(keys::retention_queue(), &cursor.0)?;
-            for item in Vec::from_iter(items.take(VERSIONS_PER_WORK_UNIT)) {
+            for item in items {
                 let (key, (_, version)) = item?;
                 let retired = self.get_retired_entry(version)?;
                 next = Some(VersionCursor(key.bytes.clone()));
-                if retired.retirement.path.strip_prefix(path).is_some() {
+                if retired.retirement.path.strip_prefix(path).is_none() {
+                    continue;
+                }
+                if key.bytes.starts_with(&keys::superseded_queue().bytes) {
+                    self.destroy_superseded_version(key, &retired.entry)?;
+                    superseded_count += 1;
+                } else {
                     self.discard_version(key, retired)?;
                 }
             }
@@ -41,7 +56,8 @@ impl WritableState<'_> {
         }
         let usage = self.header.usage;
         Ok(Outcome::Purged {
-            version_count: previous_usage.retained_version_count - usage.retained_version_count,
+            version_count: previous_usage.retained_version_count - usage.retained_version_count
+                + superseded_count,
             freed_bytes: previous_usage.stored_bytes - usage.stored_bytes,
             next,
         })

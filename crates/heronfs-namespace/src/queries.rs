@@ -145,8 +145,8 @@ impl<T: Table> State<T> {
             Query::CheckChange { path, time } => {
                 self.check_change(path, *time).map(|()| Reply::Done)?
             }
-            Query::ListPlaintextBlobs { start_after } => {
-                Reply::PlaintextBlobs(self.list_plaintext_blobs(*start_after)?)
+            Query::ListPlaintextBlobs { start_after, includes_pending } => {
+                Reply::PlaintextBlobs(self.list_plaintext_blobs(*start_after, *includes_pending)?)
             }
             Query::GetVolumeInfo => Reply::VolumeInfo(self.get_volume_info(identity)?),
             Query::ListParts { path, upload_id, start_after, limit } => {

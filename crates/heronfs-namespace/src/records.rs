@@ -173,6 +173,9 @@ pub(crate) struct PendingBlob {
     pub owner: PeerId,
     pub deadline: IndexTime,
     pub hash_count: u32,
+    /// It was allocated from level 4, so its writer encrypts it unless that is release 0.2.0.
+    #[serde(default, with = "Since::<4>")]
+    pub is_encrypted: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -78,19 +78,30 @@ impl<T: Table> State<T> {
     }
 
     /// Lists the live blobs that have neither a key nor a replacement, without their striping.
+    /// With `includes_pending` it also lists the uploads that may be plaintext, with the length 0.
     pub fn list_plaintext_blobs(
         &self,
         start_after: Option<BlobId>,
+        includes_pending: bool,
     ) -> Result<Page<BlobExtent, BlobId>> {
         let (volume_id, mut items) = (self.get_volume()?.volume_id, Vec::new());
         let start_after = start_after.map_or_else(keys::blobs, keys::blob);
         for (record, count) in self.scan(keys::blobs(), &start_after.bytes)?.zip(1..) {
             let (key, record) = record?;
             let blob_id = keys::parse_blob_id(volume_id, &key);
-            if let BlobRecord::Live { length, key: None, .. } = record
-                && self.get(&keys::replacement(blob_id))?.is_none()
-            {
-                items.push(BlobExtent::new(blob_id, length));
+            match record {
+                BlobRecord::Live { length, key: None, .. }
+                    if self.get(&keys::replacement(blob_id))?.is_none() =>
+                {
+                    items.push(BlobExtent::new(blob_id, length))
+                }
+                // Packs exist only from level 3.
+                BlobRecord::Pending(pending)
+                    if includes_pending && !pending.is_encrypted && !blob_id.is_packed() =>
+                {
+                    items.push(BlobExtent::new(blob_id, 0))
+                }
+                _ => {}
             }
             if items.len() == MAX_PAGE_LENGTH || count == MAX_SCANNED_COUNT {
                 return Ok(Page { items, next: Some(blob_id) });

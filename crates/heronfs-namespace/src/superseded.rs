@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use heronfs_proto::index::{Entry, OpenFileCommit, RetirementCause};
+use heronfs_proto::index::{Entry, OpenFileCommit, RetirementCause, VersionId};
 
 use crate::error::{Result, StorageError};
 use crate::keys;
@@ -63,12 +63,21 @@ impl WritableState<'_> {
         else {
             return Ok(false);
         };
-        let entry = self.get_retired_entry(version)?.entry;
-        self.add_superseded_references(&entry, -1)?;
-        self.delete(key)?;
-        self.destroy_version(&entry)?;
-        self.spend_work(1);
+        self.destroy_superseded_version(key, &self.get_retired_entry(version)?.entry)?;
         Ok(true)
+    }
+
+    /// Destroys the version `entry`, whose item in the queue has `key`.
+    pub fn destroy_superseded_version(
+        &mut self,
+        key: keys::QueueKey<VersionId>,
+        entry: &Entry,
+    ) -> Result<()> {
+        self.add_superseded_references(entry, -1)?;
+        self.delete(key)?;
+        self.destroy_version(entry)?;
+        self.spend_work(1);
+        Ok(())
     }
 
     fn add_superseded_references(&mut self, entry: &Entry, change: i64) -> Result<()> {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::{join_all, ready};
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use heronfs_net::validate_credential_name;
 use heronfs_proto::admin::PeerStatus;
 use heronfs_proto::control::{Request, Response};
@@ -26,6 +26,11 @@ const SILENT_PEER_WAIT: Duration = Duration::from_secs(10);
 
 fn validate_name(name: &str) -> Result<()> {
     validate_credential_name(name).map_err(|error| Error::InvalidArgument(error.to_string()))
+}
+
+/// The reply to an addition lists the names that the peer refuses and has not stored.
+fn is_stored(response: &Response) -> bool {
+    matches!(response, Response::Revocations(list) if list.is_empty())
 }
 
 impl Client {
@@ -145,7 +150,8 @@ impl Client {
     /// serial number; [`Self::find_machine`] gives that name.
     ///
     /// Peers are told first, so the revocation takes effect even if the root group is unavailable.
-    /// It succeeds only once a majority of the voters of every volume refuses `name`.
+    /// It succeeds only once a majority of the voters of every index refuses `name`, and the
+    /// tokens that it has created are cancelled.
     pub async fn revoke_credential(&self, name: &str) -> Result<()> {
         self.require_admin_role()?;
         let machine = MachineName::parse(name);
@@ -175,33 +181,56 @@ impl Client {
                  the command ({error})"
             ))
         })?;
-        let volumes = self.list_volumes().map_ok(|volume| self.inform_voters(volume.name, name));
-        let results = volumes.try_buffer_unordered(MAX_CONCURRENT_VOLUMES);
-        results.try_collect().await.map_err(|error| {
+        let groups = self.list_volumes().map_ok(|volume| Group::Volume(volume.name));
+        let groups = stream::iter([Ok(Group::Root)]).chain(groups);
+        let results = groups.map_ok(|group| self.inform_voters(group, name));
+        let result = results.try_buffer_unordered(MAX_CONCURRENT_VOLUMES).try_collect::<()>().await;
+        let cancellation = self.cancel_tokens_of(name).await.map_err(|error| {
+            Error::OutcomeUnknown(format!(
+                "{name:?} is revoked, but its tokens may still enroll machines; repeat the command \
+                 ({error})"
+            ))
+        });
+        result.map_err(|error| {
             Error::OutcomeUnknown(format!(
                 "{name:?} is revoked, but peers that are cut off accept it until they are \
                  reconnected; repeat the command to check ({error})"
             ))
-        })
+        })?;
+        cancellation
     }
 
-    /// Makes a majority of the voters of `volume` refuse `name`, so that every quorum has one.
-    async fn inform_voters(&self, volume: Name, name: &str) -> Result<()> {
-        let members = self.list_group_members(RingKey::from_volume_name(volume.as_str())).await?;
+    async fn cancel_tokens_of(&self, creator: &str) -> Result<()> {
+        if !self.has_feature_level(FeatureLevel::LEVEL_3).await? {
+            return Ok(());
+        }
+        let tokens = self.list_tokens().try_filter(|token| ready(token.creator == creator));
+        let mutations = tokens.map_ok(|token| EnrollmentMutation::CancelToken(token.token_id));
+        mutations.try_for_each(|it| self.mutate_enrollment(it).map_ok(drop)).await
+    }
+
+    /// Makes a majority of the voters of `group` store `name`. Every quorum then has one of them, whose
+    /// messages inform the others.
+    async fn inform_voters(&self, group: Group, name: &str) -> Result<()> {
+        let members = self.list_group_members(group.ring_key()).await?;
         // A member that has just missed a timeout would only miss another.
         let voters = members.iter().filter(|member| member.report.is_some());
         let results =
             self.send_revocations(voters.map(|it| it.contact), Revocations::from_names([name]));
-        let informed_count = results.await.iter().flatten().count();
+        let informed_count = results.await.iter().flatten().filter(|it| is_stored(it)).count();
         if 2 * informed_count > members.len() {
             return Ok(());
         }
-        match self.with_timeout(PEER_TIMEOUT).get_volume_info(&volume).await {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-            _ => Err(Error::Unavailable(format!(
-                "only {informed_count} voters of volume {volume:?} answered"
-            ))),
-        }
+        let subject = match &group {
+            Group::Volume(volume) => {
+                match self.with_timeout(PEER_TIMEOUT).get_volume_info(volume).await {
+                    Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+                    _ => format!("volume {volume:?}"),
+                }
+            }
+            _ => "the root index".to_owned(),
+        };
+        Err(Error::Unavailable(format!("only {informed_count} voters of {subject} answered")))
     }
 
     /// Returns the revoked names that the root group has recorded, in order.
@@ -224,9 +253,8 @@ impl Client {
     async fn push_revocations(&self, revocations: Revocations) -> Result<()> {
         let peers = self.look_up_index_swarm(RingKey::root_group()).await?;
         let results = self.send_revocations(peers, revocations).await;
-        let is_stored = |response: &&Response| matches!(response, Response::Revocations(list) if list.is_empty());
         let accepted_count = results.iter().flatten().count();
-        let stored_count = results.iter().flatten().filter(is_stored).count();
+        let stored_count = results.iter().flatten().filter(|it| is_stored(it)).count();
         let cause = match results.into_iter().find_map(Result::err) {
             Some(error) if accepted_count == 0 => return Err(error),
             _ if stored_count >= MIN_COPIES.into() => return Ok(()),

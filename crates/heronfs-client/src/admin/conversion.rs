@@ -26,6 +26,7 @@ pub type Conversion = (BlobExtent, Result<bool>);
 
 impl Client {
     /// Lists the blobs of `volume` that holders store as plaintext. For administrators.
+    /// From feature level 4, an upload that began earlier and may be plaintext has the length 0.
     pub async fn list_plaintext_blobs(
         &self,
         volume: &Name,
@@ -37,12 +38,14 @@ impl Client {
             let message = "encryption needs feature level 3; run `heronfs upgrade finalize`";
             return Err(Error::Denied(message.to_owned()));
         }
+        let includes_pending = self.has_feature_level(FeatureLevel::LEVEL_4).await?;
         let (client, volume) = (self.clone(), volume.clone());
         Ok(flatten_pages(move |start_after| {
             let (client, volume) = (client.clone(), volume.clone());
             async move {
-                let reply =
-                    client.query(&volume, Query::ListPlaintextBlobs { start_after }).await?;
+                let reply = client
+                    .query(&volume, Query::ListPlaintextBlobs { start_after, includes_pending })
+                    .await?;
                 expect_reply!(reply, Reply::PlaintextBlobs(page) => page)
             }
         }))
@@ -50,6 +53,7 @@ impl Client {
 
     /// Replaces each of `blobs`, from [`Self::list_plaintext_blobs`], by an encrypted copy, in every
     /// version that uses it. Each succeeds or fails by itself, and all may be read and edited meanwhile.
+    /// Running uploads are skipped.
     pub fn encrypt_blobs<Blobs: Stream<Item = BlobExtent> + Send>(
         &self,
         volume: &Name,
@@ -57,7 +61,7 @@ impl Client {
     ) -> impl Stream<Item = Conversion> + Send + Unpin + use<Blobs> {
         let (client, name, permits) =
             (self.clone(), volume.clone(), Arc::new(Semaphore::new(MAX_LARGE_BLOB_COUNT)));
-        let copies = blobs.map(move |blob| {
+        let copies = blobs.filter(|blob| std::future::ready(blob.length > 0)).map(move |blob| {
             let copying = client.clone().copy_blob(name.clone(), blob.clone(), permits.clone());
             AbortOnDropHandle::new(tokio::spawn(copying)).map(|it| (blob, join_task(it).flatten()))
         });

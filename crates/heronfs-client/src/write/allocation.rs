@@ -74,6 +74,14 @@ impl Client {
         // The wait for the lock counts, so writes behind a failing refill all end on time.
         let client =
             self.with_timeout(self.timeout().saturating_sub(BootTime::now() - waiting_since));
+        // A blob is encrypted if the reply that allocates it states level 3. A spare would outlast that.
+        if self.network().get_feature_level() < FeatureLevel::LEVEL_3
+            && !spares.is_expired(BootTime::now())
+        {
+            drop(spares);
+            let request = Allocation::build_request(1, 0, &mut rand::rng());
+            return Ok(client.begin_uploads(volume, request).await?.pop());
+        }
         let request = spares.begin_refill(is_packed, &mut rand::rng());
         let allocations = client.begin_uploads(volume, request).await?;
         let has_spares = allocations.len() > 1;

@@ -50,7 +50,8 @@ fn count_stored_keys(group: &Group) -> usize {
 fn list_plaintext_blobs(group: &Group) -> Vec<BlobExtent> {
     let (mut blobs, mut start_after) = (Vec::new(), None);
     loop {
-        let reply = group.run_query(Query::ListPlaintextBlobs { start_after });
+        let reply =
+            group.run_query(Query::ListPlaintextBlobs { start_after, includes_pending: false });
         let Ok(Reply::PlaintextBlobs(page)) = reply else {
             panic!("expected blobs, got {reply:?}")
         };
@@ -188,7 +189,11 @@ fn only_an_administrator_replaces_a_live_plaintext_blob_once_by_an_equal_one() {
     let admin = std::mem::replace(&mut group.identity, build_identity(Role::User, "helga"));
     let result = group.apply_mutation(build_replacement(&group, &blob).1);
     assert!(matches!(result, Err(IndexError::RoleDenied(_))), "{result:?}");
-    assert!(group.run_query(Query::ListPlaintextBlobs { start_after: None }).is_err());
+    assert!(
+        group
+            .run_query(Query::ListPlaintextBlobs { start_after: None, includes_pending: false })
+            .is_err()
+    );
     group.identity = admin;
 
     let shorter = build_replacement(&group, &BlobExtent::new(blob.blob_id, 9)).1;

@@ -198,3 +198,21 @@ fn change_of_the_mode_of_a_directory_is_dated_from_level_3() {
         }
     }
 }
+
+#[test]
+fn purge_discards_the_superseded_versions_below_its_path_from_level_4() {
+    for level in [FeatureLevel::LEVEL_3, FeatureLevel::LEVEL_4] {
+        let mut group = Group::create_volume();
+        group.feature_level = level;
+        let versions = [(); 20].map(|()| commit_open_file(&mut group, 1, true).unwrap().version);
+        let mut purge_and_count_readable = |path| {
+            let mutation = Mutation::Purge { path: parse_path(path), start_after: None };
+            group.apply_mutation(mutation).unwrap();
+            let build_query = |&version| Query::build_open(parse_path("file"), Some(version), 0..1);
+            versions.iter().filter(|it| group.run_query(build_query(it)).is_ok()).count()
+        };
+        assert_eq!(purge_and_count_readable("other"), 20);
+        let expected_count = if level == FeatureLevel::LEVEL_4 { 1 } else { 20 };
+        assert_eq!(purge_and_count_readable(""), expected_count);
+    }
+}

@@ -103,7 +103,7 @@ struct Model {
     implicit_writers: BTreeMap<String, OpenFileId>,
     /// This and the next two have the minute of each item's expiry.
     retained: Vec<(BlobExtent, u64, Option<CommandId>, String)>,
-    superseded: Vec<(BlobExtent, u64)>,
+    superseded: Vec<(BlobExtent, u64, String)>,
     renames: Vec<((String, String), u64)>,
     pending: BTreeMap<BlobId, u64>,
     minute: u64,
@@ -136,7 +136,7 @@ impl Model {
     fn expire_records(&mut self) {
         let minute = self.minute;
         self.retained.retain(|&(_, expiry, ..)| expiry > minute);
-        self.superseded.retain(|&(_, expiry)| expiry > minute);
+        self.superseded.retain(|&(_, expiry, _)| expiry > minute);
         self.renames.retain(|&(_, expiry)| expiry > minute);
         self.pending.retain(|_, expiry| *expiry > minute);
     }
@@ -196,7 +196,7 @@ impl Model {
         let open_file = destination.open_file;
         if open_file.is_some_and(|it| self.implicit_writers.get(&path) == Some(&it.open_file_id)) {
             let replaced = self.entries.remove(&path).unwrap().unwrap();
-            self.superseded.push((replaced, self.get_expiry()));
+            self.superseded.push((replaced, self.get_expiry(), path.clone()));
         }
         self.delete_entry(&path, None);
         if let Some(commit) = open_file.filter(|commit| commit.is_implicit) {
@@ -340,7 +340,7 @@ fn compare_state(group: &Group, model: &Model, blob_ids: &BTreeSet<BlobId>) {
     let files = || model.entries.values().flatten();
     let live = model.list_stored_blobs();
     for blob_id in blob_ids {
-        let is_superseded = model.superseded.iter().any(|(blob, _)| blob.blob_id == *blob_id);
+        let is_superseded = model.superseded.iter().any(|(blob, ..)| blob.blob_id == *blob_id);
         let expected = match (
             live.contains_key(blob_id) || is_superseded,
             model.pending.contains_key(blob_id),

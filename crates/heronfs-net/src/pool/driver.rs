@@ -5,6 +5,7 @@ mod remote_release;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use heronfs_proto::control::{CallError, Request, Response, Target};
@@ -18,9 +19,9 @@ use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 use self::remote_release::{RemoteRelease, UPGRADE_STEP};
 use super::feature_levels::detach_required_level;
 use super::link::{Link, Responder};
-use super::wire::{Frame, FrameReader, UnknownFrame, encode_levels_fragment};
+use super::wire::{Frame, FrameReader, SendError, SendQueue, UnknownFrame, encode_levels_fragment};
 use super::{ControlEvent, PoolState};
-use crate::connection::Connection;
+use crate::connection::{Connection, ConnectionKind};
 use crate::tls::{describe_rejection, is_expiry_alert, is_revocation_alert};
 
 /// The kernel closes a connection whose data stays unacknowledged for this long. The next message
@@ -148,12 +149,13 @@ impl LinkDriver {
         contact: &mut Option<Contact>,
     ) -> io::Result<()> {
         let _ = self.link.has_storage_remote.set(remote.identity.is_storage_peer());
-        let receive = self.receive_frames(reader, remote, contact);
+        let needs_revocations = AtomicBool::new(self.pool.kind == ConnectionKind::Consensus);
+        let receive = self.receive_frames(reader, remote, contact, &needs_revocations);
         tokio::pin!(receive);
         tokio::select! {
             result = &mut receive => result,
             // Frames that have already arrived, or a refusal that names the cause, come first.
-            error = self.send_frames(writer, remote.identity.role) => {
+            error = self.send_frames(writer, remote.identity.role, &needs_revocations) => {
                 timeout(CLOSE_TIMEOUT, receive).await.unwrap_or(Err(error))
             }
             () = self.wait_until_idle() => Ok(()),
@@ -161,12 +163,27 @@ impl LinkDriver {
         }
     }
 
-    async fn send_frames(&self, writer: &mut Writer, remote_role: Role) -> io::Error {
+    /// Once `needs_revocations` is set, a revocation precedes every frame that is queued after this peer
+    /// has learned it. A quorum with one informed voter so informs each peer that its answer passes.
+    async fn send_frames(
+        &self,
+        writer: &mut Writer,
+        remote_role: Role,
+        needs_revocations: &AtomicBool,
+    ) -> io::Error {
         let network = &self.pool.network;
         let is_between_peers = remote_role == Role::Peer && network.identity().role == Role::Peer;
-        let mut sent_levels = None;
+        let (mut sent_levels, mut sent_generation) = (None, 0);
         loop {
-            let mut batch = self.link.lock_state().send_queue.take_batch();
+            let mut batch = {
+                let send_queue = &mut self.link.lock_state().send_queue;
+                if needs_revocations.load(Ordering::Relaxed)
+                    && let Err(error) = self.queue_revocations(send_queue, &mut sent_generation)
+                {
+                    return io::Error::other(error);
+                }
+                send_queue.take_batch()
+            };
             // Read after `take_batch`, so that no frame in `batch` needs a higher level.
             let levels = network.get_announced_levels();
             let previous_levels = sent_levels.replace(levels);
@@ -188,11 +205,11 @@ impl LinkDriver {
         reader: &mut Reader,
         &Remote { identity: ref remote, ref terms, address: remote_address }: &Remote,
         contact: &mut Option<Contact>,
+        needs_revocations: &AtomicBool,
     ) -> io::Result<()> {
         let (is_peer, is_storage_peer) = (remote.role == Role::Peer, remote.is_storage_peer());
         let (network, budget) = (&self.pool.network, self.pool.get_memory_budget(remote.role));
         let mut release = RemoteRelease::new(remote.role, budget.clone());
-        let mut sent_generation = 0;
         let mut reader = FrameReader::new(reader, remote.role, budget);
         while let Some(frame) = release.read_frame(&mut reader, &self.link).await? {
             self.link.lock_state().last_received = Some(Instant::now());
@@ -265,7 +282,9 @@ impl LinkDriver {
                     else {
                         continue;
                     };
-                    if let Some(cause) = release.find_denial_cause(&request) {
+                    if let Some(cause) =
+                        release.find_denial_cause(&request, network.get_feature_level())
+                    {
                         responder.reply(Response::Denied(cause.to_owned()));
                         continue;
                     }
@@ -281,9 +300,12 @@ impl LinkDriver {
                         responder.reply(response);
                         continue;
                     }
-                    if !is_peer && matches!(request, Request::Index { .. } | Request::RelayQuery(_))
+                    // The receiver of these replies uses them, or passes them to a client.
+                    if matches!(request, Request::DelegatedQuery { .. })
+                        || !is_peer
+                            && matches!(request, Request::Index { .. } | Request::RelayQuery(_))
                     {
-                        self.send_revocations(&mut sent_generation);
+                        needs_revocations.store(true, Ordering::Relaxed);
                     }
                     let identity = remote.clone();
                     ControlEvent::Request { identity, remote_address, request, responder }
@@ -313,17 +335,20 @@ impl LinkDriver {
         Ok(())
     }
 
-    /// Queues the revoked names and machines unless `sent_generation` says that the client has them all.
-    fn send_revocations(&self, sent_generation: &mut usize) {
+    /// Queues the revoked names and machines unless `sent_generation` says that the other end has them
+    /// all. Their stream has priority over those of consensus messages and replies.
+    fn queue_revocations(
+        &self,
+        send_queue: &mut SendQueue,
+        sent_generation: &mut usize,
+    ) -> Result<(), SendError> {
         let revocations = &self.pool.network.trust_store().revocations;
         let generation = revocations.get_generation();
-        let queue_frame = |frame: Frame| frame.encode().and_then(|it| self.link.queue_frame(it));
-        if generation != *sent_generation
-            && queue_frame(Frame::RevokedNames(revocations.list_names())).is_ok()
-            && queue_frame(Frame::RevokedMachines(revocations.get_machines())).is_ok()
-        {
-            *sent_generation = generation;
+        if std::mem::replace(sent_generation, generation) != generation {
+            send_queue.push_frame(Frame::RevokedNames(revocations.list_names()).encode()?)?;
+            send_queue.push_frame(Frame::RevokedMachines(revocations.get_machines()).encode()?)?;
         }
+        Ok(())
     }
 
     /// Ends the call that `frame` belongs to, if any. The connection and its other calls continue.

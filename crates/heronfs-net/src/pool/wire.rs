@@ -77,7 +77,8 @@ pub(super) enum Frame {
     /// Between peers: see [`super::feature_levels`].
     Levels(FeatureLevels),
     /// From a peer to a client, ahead of a reply of the index. A client that has just started would
-    /// otherwise store chunks on peers whose fleet credential is revoked.
+    /// otherwise store chunks on peers whose fleet credential is revoked. Also between voters, and from a
+    /// voter to a relay.
     RevokedNames(Vec<String>),
     /// The same for enrolled machines.
     RevokedMachines(MachineSet),

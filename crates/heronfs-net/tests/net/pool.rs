@@ -273,3 +273,31 @@ async fn incomplete_messages_beyond_the_memory_limit_are_refused() {
     let error = await_with_timeout(replies.join_next()).await.unwrap().unwrap().unwrap_err();
     assert!(error.to_string().contains("incomplete messages exceed the limit"), "{error}");
 }
+
+#[tokio::test]
+async fn revocation_precedes_each_later_message_between_voters() {
+    let cluster = Cluster::new();
+    let (informed, uninformed) = (cluster.create_peer(), cluster.create_peer());
+    let mut listener = uninformed.listen(ANY_PORT).unwrap();
+    let contact =
+        Contact { peer_id: uninformed.identity().key_id, address: listener.local_address() };
+    let [(sender, _), (receiver, mut events)] = [&informed, &uninformed]
+        .map(|network| ControlPool::with_kind(network.clone(), ConnectionKind::Consensus));
+    let accept = async move {
+        loop {
+            receiver.adopt_connection(listener.accept().await);
+        }
+    };
+    let _accept_task = AbortOnDropHandle::new(tokio::spawn(accept));
+    // The first message opens the connection.
+    for name in ["first", "second"] {
+        informed.add_revocations(Revocations::from_names([name]));
+        let info = Arc::new(PeerInfo::new(contact, Incarnation(0)));
+        sender.send(
+            contact,
+            PeerMessage::Ring(RingMessage { sender: info, body: RingBody::Reachable(PeerId(1)) }),
+        );
+        await_with_timeout(events.recv()).await.unwrap();
+        assert!(uninformed.is_revoked(name));
+    }
+}

@@ -8,7 +8,7 @@ use heronfs_proto::codec::{decode_message, encode_message};
 use heronfs_proto::control::{
     CallError, PeerMessage, Request, Response, Subject, VoterRegistration,
 };
-use heronfs_proto::index::{IndexRequest, Query};
+use heronfs_proto::index::{IndexRequest, Mutation, Query, RequestId};
 use heronfs_proto::{BlobId, FeatureLevel, FeatureLevels, RingKey, SegmentId, VolumeId};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -253,4 +253,34 @@ async fn peer_that_has_not_learned_a_finalized_level_does_not_deny_its_requests(
     let request = Request::IndexAtLevel(FeatureLevel::MAX, RingKey(1), request, timeout);
     let response = pool.call(peer.contact, request).await;
     assert!(matches!(response, Ok(Response::Failed(_))), "{response:?}");
+}
+
+#[tokio::test]
+async fn client_of_level_2_cannot_change_a_grant_from_level_3() {
+    for (finalized, supported, is_denied) in [(2, 2, false), (3, 3, false), (3, 2, true)] {
+        let cluster = Cluster::new();
+        let mut peer = TestPeer::start(cluster.create_peer());
+        peer.pool.network().raise_feature_level(FeatureLevel(finalized));
+        let admin = Network::new(&cluster.admin).unwrap();
+        let connection = admin.connect(peer.contact.into(), ConnectionKind::Client);
+        let mut connection = connection.await.unwrap();
+        let levels =
+            FeatureLevels { finalized: FeatureLevel::MIN, supported: FeatureLevel(supported) };
+        let response = Response::FeatureLevels(levels);
+        write_frame(&mut connection, Frame::Response { call_id: 0, response }).await;
+        let mutations =
+            vec![Mutation::Grant { user: "guest".to_owned(), access: heronfs_proto::Access::Read }];
+        let request =
+            IndexRequest::Mutate { request_id: RequestId { sequence: 0, nonce: 0 }, mutations };
+        let request =
+            Request::Index { group: RingKey(1), request, timeout: Duration::from_secs(60) };
+        write_frame(&mut connection, Frame::Request { call_id: 7, request }).await;
+        if is_denied {
+            let frame = decode_message(&read_bytes(&mut connection).await).unwrap();
+            let Frame::Response { response, .. } = frame else { panic!("{frame:?}") };
+            assert!(matches!(response, Response::Denied(cause) if cause.contains("upgrade")));
+        } else {
+            assert!(matches!(peer.receive_event().await, ControlEvent::Request { .. }));
+        }
+    }
 }

@@ -133,7 +133,12 @@ pub enum Query {
     /// `Lease`, which only the leader answers. From feature level 3.
     Lease(super::LeaseRequest),
     /// `PlaintextBlobs`. A page may be empty before the last. Administrators only. From feature level 3.
-    ListPlaintextBlobs { start_after: Option<BlobId> },
+    ListPlaintextBlobs {
+        start_after: Option<BlobId>,
+        /// Adds the uploads that began below feature level 4, with the length 0.
+        #[serde(default)]
+        includes_pending: bool,
+    },
 }
 
 impl Query {

@@ -1,7 +1,7 @@
 //! What the disks of peers reveal, and `heronfs volume encrypt`.
 
 use std::fs;
-use std::io::Read;
+use std::io::{Read, Write};
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::sync::{Arc, Barrier, Once};
@@ -193,7 +193,8 @@ fn conversion_keeps_every_version_and_running_read_and_leaves_no_plaintext() {
 
 #[test]
 fn converted_cluster_of_each_earlier_release_has_the_same_content() {
-    for archive_name in ["format-2.tar.gz", "feature-level-2.tar.gz"] {
+    // The first archive has the upload of a killed client, which stays pending until its timeout.
+    for (archive_name, upload_count) in [("format-2.tar.gz", 1), ("feature-level-2.tar.gz", 0)] {
         let cluster = start_archived_cluster(archive_name);
         cluster.run(&["upgrade", "finalize"]).expect_success();
         let read_tree = |name| {
@@ -202,8 +203,15 @@ fn converted_cluster_of_each_earlier_release_has_the_same_content() {
             Vec::from_iter(files.map(|entry| fs::read(entry.unwrap().path()).ok()))
         };
         let original = read_tree("before");
-        let report = cluster.run(&["volume", "encrypt", "data", "--json"]).expect_json();
-        assert!(report["encrypted_blob_count"].as_u64() > Some(0));
+        let count_plaintext = || {
+            let arguments = ["volume", "encrypt", "data", "--json", "--dry-run"];
+            let report = cluster.run(&arguments).expect_json();
+            ["plaintext_blob_count", "plaintext_bytes"].map(|key| report[key].as_u64().unwrap())
+        };
+        assert!(count_plaintext()[1] > 0);
+        let exit_code = cluster.run(&["volume", "encrypt", "data"]).exit_code();
+        assert_eq!(exit_code, Some((upload_count > 0).into()));
+        assert_eq!(count_plaintext(), [upload_count, 0]);
         assert!(read_tree("after") == original);
     }
 }
@@ -238,4 +246,47 @@ fn fsck_counts_the_copies_of_a_blob_that_replaces_a_listed_one() {
     barrier.wait();
     let files = std::mem::ManuallyDrop::into_inner(runtime).block_on(check).unwrap().unwrap();
     assert!(matches!(&files[..], [file] if !file.is_at_risk()), "{files:?}");
+}
+
+#[test]
+fn running_client_encrypts_its_first_write_after_the_finalization() {
+    let (cluster, runtime) =
+        (start_archived_cluster("feature-level-2.tar.gz"), Runtime::new().unwrap());
+    let client = create_admin_client(&cluster, &runtime);
+    let put_file = || {
+        let path = "/data/file".parse().unwrap();
+        runtime.block_on(client.put(&path, &b"content"[..], Default::default())).unwrap()
+    };
+    // The eighth write would allocate 8 blobs.
+    assert!((0..8).all(|_| !put_file().blobs[0].is_encrypted));
+    cluster.run(&["upgrade", "finalize"]).expect_success();
+    assert!(put_file().blobs[0].is_encrypted);
+}
+
+#[test]
+fn conversion_is_incomplete_while_an_upload_from_before_the_finalization_runs() {
+    let cluster = start_archived_cluster("feature-level-2.tar.gz");
+    let count_chunks = || cluster.list_holders().len();
+    let start_upload = |path| {
+        let earlier_chunks = cluster.list_holders();
+        let mut command = cluster.build_command(&["put", "-", path]);
+        let mut process = KillOnDrop(command.stdin(Stdio::piped()).spawn().unwrap());
+        process.0.stdin.as_mut().unwrap().write_all(&build_content(9 << 20)).unwrap();
+        wait_until(|| {
+            let is_started = cluster
+                .list_holders()
+                .keys()
+                .any(|new| earlier_chunks.keys().all(|earlier| earlier.blob_id != new.blob_id));
+            is_started.then_some(()).ok_or(format!("{} chunks are stored", count_chunks()))
+        });
+        process
+    };
+    let mut earlier_upload = start_upload("/data/earlier");
+    cluster.run(&["upgrade", "finalize"]).expect_success();
+    let _later_upload = start_upload("/data/later");
+    let encrypt_volume = || cluster.run(&["volume", "encrypt", "data", "--json"]);
+    let result = encrypt_volume();
+    assert!(result.exit_code() == Some(1) && result.get_stderr().contains("uploads that began"));
+    assert!(earlier_upload.0.wait().unwrap().success());
+    assert_eq!(encrypt_volume().expect_json()["encrypted_bytes"], 9 << 20);
 }

@@ -424,3 +424,15 @@ fn history_of_enrolled_peers_under_random_faults_keeps_every_promise() {
     assert!(report.violations.is_empty(), "{report}");
     assert!(report.acknowledged_write_count > 0 && !report.fault_counts.is_empty(), "{report}");
 }
+
+#[test]
+fn revocation_of_an_administrator_cancels_only_its_tokens() {
+    let cluster = TestCluster::start(3);
+    create_credential(&cluster, "admin", "former");
+    let record = run_as(&cluster, "former", &["credential", "token", "--json"]).expect_json();
+    let other_token = create_token(&cluster, "--uses=1");
+    run_line(&cluster, "credential revoke former").expect_success();
+    let result = enroll_directory(&cluster, "ws", record["token"].as_str().unwrap());
+    result.expect_failure(DENIED, "expired, used up or cancelled");
+    enroll_directory(&cluster, "ws", &other_token).expect_success();
+}

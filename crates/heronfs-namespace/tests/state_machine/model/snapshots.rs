@@ -143,6 +143,7 @@ impl Model {
                 _ = self.protections.remove(directory.as_str())
             }
             Mutation::Purge { path, .. } => {
+                self.superseded.retain(|(.., last_path)| !is_within(last_path, path.as_str()));
                 self.retained.retain(|(.., last_path)| !is_within(last_path, path.as_str()))
             }
             other => panic!("the model does not implement {other:?}"),

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use heronfs_proto::codec::encode_message;
 use heronfs_proto::control::{Request, Response, Subject};
+use heronfs_proto::index::{IndexRequest, Mutation};
 use heronfs_proto::{FeatureLevel, Role};
 use tokio::io::AsyncRead;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -20,6 +21,8 @@ pub(super) const UPGRADE_STEP: &str = "release 0.1.0 cannot run beside release 0
     stop every heronfs program of 0.1.0, upgrade it, and start it again";
 const PACK_UPGRADE_STEP: &str = "a file is stored in a format of feature level 3, but this client \
     supports level 2; upgrade the client to heronfs 0.3.0 or later";
+const GRANT_UPGRADE_STEP: &str = "grants need a client of feature level 3, but this one supports \
+    level 2; upgrade the client to heronfs 0.3.0 or later";
 
 pub(super) struct RemoteRelease {
     /// It is known once [`Self::read_frame`] has returned a request.
@@ -38,8 +41,12 @@ impl RemoteRelease {
         self.supported_level.is_some_and(|supported| supported.min(FeatureLevel::MAX) < level)
     }
 
-    /// Returns why the release is too old for `request`, if it is.
-    pub fn find_denial_cause(&self, request: &Request) -> Option<&'static str> {
+    /// Returns why the release is too old for `request` at the cluster's `finalized_level`, if it is.
+    pub fn find_denial_cause(
+        &self,
+        request: &Request,
+        finalized_level: FeatureLevel,
+    ) -> Option<&'static str> {
         match request {
             _ if self.is_below(FeatureLevel::LEVEL_2) => Some(UPGRADE_STEP),
             // Release 0.2.0 asks for the wrong segment, and would report the file as lost.
@@ -48,6 +55,15 @@ impl RemoteRelease {
                 if segment_id.blob_id.is_packed() && self.is_below(FeatureLevel::LEVEL_3) =>
             {
                 Some(PACK_UPGRADE_STEP)
+            }
+            // Its list of a volume's users would replace the recorded one, and has no owners.
+            Request::Index { request: IndexRequest::Mutate { mutations, .. }, .. }
+                if self.is_below(finalized_level.min(FeatureLevel::LEVEL_3))
+                    && mutations.iter().any(|it| {
+                        matches!(it, Mutation::Grant { .. } | Mutation::SetVolumeUsers { .. })
+                    }) =>
+            {
+                Some(GRANT_UPGRADE_STEP)
             }
             _ => None,
         }

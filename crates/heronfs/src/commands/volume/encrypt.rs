@@ -88,6 +88,9 @@ pub async fn encrypt_volume(arguments: EncryptArguments, context: &Context) -> a
     match first_error {
         _ if dry_run || plaintext_count == 0 => Ok(()),
         Some(error) => Err(anyhow::Error::from(error).context(message)),
-        None => anyhow::bail!("{message}, once no client of release 0.2.0 writes to /{volume}"),
+        None => anyhow::bail!(
+            "{message}, once the uploads that began before `upgrade finalize` have ended, and no \
+             client of release 0.2.0 writes to /{volume}"
+        ),
     }
 }
