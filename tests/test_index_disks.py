@@ -1,5 +1,6 @@
 """The index on real file systems that another program fills."""
 
+import errno
 import os
 import subprocess
 import tempfile
@@ -9,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from local_cluster import start_cluster, wait_until
+from mount_helpers import expect_errno
 from test_full_disk import fill_file_system
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="mounting a loop device needs root")
@@ -56,6 +58,12 @@ def test_full_disks_allow_a_large_removal_and_then_refuse_growth(disk_directory,
         assert refusal.returncode != 0
         assert b"full" in refusal.stderr, refusal.stderr[-1000:]
         assert cluster.run("cat", "/data/kept").stdout == b"content"
+        with cluster.start_mount(tmp_path / "mount", "--cache-dir", tmp_path, "--timeout", "5s"):
+            # A queued commit would hold back the listing and the removal.
+            with expect_errno(errno.ENOSPC):
+                (tmp_path / "mount/data/refused").write_bytes(b"")
+            assert "refused" not in os.listdir(tmp_path / "mount/data")
+            (tmp_path / "mount/data/kept").unlink()
 
         for filler in fillers:
             filler.unlink()

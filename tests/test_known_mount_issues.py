@@ -158,19 +158,6 @@ def test_moved_directory_that_was_just_renamed_can_be_listed(directory, second_d
             check_equal(result, [])
 
 
-@expect_failure(reason="the daemon cannot tell which programs ignore the error of `close`")
-def test_marker_fails_if_a_shell_has_ignored_a_conflict(directory):
-    directory.write_remote("result", b"old")
-    script = "{ echo new; read line; } 1<> result; mkdir done"
-    options = {"cwd": directory.path, "stdin": subprocess.PIPE}
-    with subprocess.Popen(["sh", "-c", script], **options) as shell:
-        wait_until(lambda: (directory / "result").stat().st_size == 4, "the write")
-        directory.write_remote("result", b"remote")
-        shell.communicate(b"\n")
-    assert directory.read_remote("result") == b"remote"
-    check_equal(directory.has_remote("done"), False)
-
-
 WAL_SOURCE = """
 import contextlib, sqlite3, sys
 database = sqlite3.connect(sys.argv[1], isolation_level=None)

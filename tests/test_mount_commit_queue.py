@@ -26,7 +26,6 @@ from mount_helpers import (
     find_watchdog,
     list_recovery_files,
 )
-from test_known_issues import check_equal, expect_failure
 
 CHECKPOINT_BOUND_S = 30
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="`mount` needs root")
@@ -71,7 +70,8 @@ class Host:
 
     def wait_for_commit_record(self) -> None:
         paths = list(self.cache.rglob("*.commit"))
-        wait_until(lambda: any(any(it.read_bytes()) for it in paths), "the record of the commit")
+        # Until the commit, a record starts with zeros.
+        wait_until(lambda: any(any(it.read_bytes()[:8]) for it in paths), "the commit's record")
 
     def wait_for_queue(self) -> list[dict]:
         """Return the recovery files, once no commit is queued."""
@@ -377,7 +377,6 @@ def fill_disk(host, request):
 
 
 @needs_root
-@expect_failure(reason="the reserve of the record is shared, so an overwrite needs free space")
 @pytest.mark.parametrize("fill_disk", ["btrfs with a snapshot"], indirect=True)
 def test_queued_commit_outlasts_its_daemon_on_a_full_disk_that_copies_on_write(host, fill_disk):
     with host.mount(timeout_s=2) as daemon:
@@ -386,7 +385,7 @@ def test_queued_commit_outlasts_its_daemon_on_a_full_disk_that_copies_on_write(h
         with host.pause_peers():
             close_in_outage(descriptor)
             kill_daemon(daemon)
-    check_equal(len(host.list_unsaved()), 1)
+    assert [Path(it["local_path"]).read_bytes() for it in host.list_unsaved()] == [b"new"]
 
 
 @pytest.fixture

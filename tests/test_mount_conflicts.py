@@ -352,7 +352,10 @@ def test_failed_commits_are_reported_and_kept_for_recovery(cluster, prefix, tmp_
 
         copy, edited = list_recovery_files(tmp_path)
         assert (hash(copy.read_bytes()), edited.read_bytes()) == (hash(content), b"local version")
-        assert [stat.S_IMODE(path.stat().st_mode) for path in (copy, copy.parent)] == [0o600, 0o700]
+        assert [stat.S_IMODE(path.stat().st_mode) for path in (copy, copy.parent)] == [
+            0o1600,
+            0o700,
+        ]
         assert str(copy) in capfd.readouterr().err
         with expect_errno(errno.ENOSPC):
             # The kernel would end a request at a page of its source that is not resident.

@@ -21,7 +21,7 @@ pub enum Error {
     /// There was no progress within the timeout. The text names the cause.
     #[error("unavailable: {0}")]
     Unavailable(String),
-    /// Too few of the peers that should store a chunk have space. The text names them, or the last refusal.
+    /// Too few of the peers that should store a chunk, or of the index's voters, have space. The text names them, or the last refusal.
     #[error("unavailable: {0}")]
     ClusterFull(String),
     /// The index discarded an upload that had no keep-alive for too long. Upload the content again.
@@ -204,6 +204,11 @@ impl From<PathError> for Error {
 impl From<RoutingError> for Error {
     fn from(error: RoutingError) -> Self {
         match error {
+            RoutingError::Unavailable { cause, .. }
+                if cause.contains(IndexError::FULL_DISKS_CAUSE) =>
+            {
+                Self::ClusterFull(cause)
+            }
             RoutingError::Unavailable { cause, .. } | RoutingError::Unsupported(cause) => {
                 Self::Unavailable(cause)
             }

@@ -12,7 +12,6 @@ use fuser::{
     ReplyOpen, ReplyStatfs, ReplyWrite, Request, RequestId, SecurityContext, SetAttr, WriteFlags,
 };
 use heronfs_client::RemoveMode;
-use heronfs_proto::BootTime;
 use rustix::fs::OFlags;
 
 use crate::credentials::Credentials;
@@ -250,7 +249,7 @@ impl Filesystem for Dispatcher {
             }
             fs.require_open_access(caller, inode.0, flags).await?;
             if flags.intersects(OFlags::TRUNC | OFlags::APPEND) {
-                fs.report_earlier_failure(inode.0, caller.thread_id, BootTime::now())?;
+                fs.wait_for_earlier_data(inode.0, caller.thread_id).await?;
             }
             fs.open_file(inode.0, flags, caller.thread_id).await
         });
@@ -379,7 +378,9 @@ impl Filesystem for Dispatcher {
     ) {
         let file = convert_handle(inode, handle);
         self.file_system.finish_append_call(inode.0);
-        self.dispatch_change(request, reply, [], async move |fs| fs.sync_file(file).await);
+        self.dispatch_change(request, reply, [], async move |fs| {
+            fs.sync_file(file).await.inspect_err(|_| fs.record_error_report(file))
+        });
     }
 
     fn release(

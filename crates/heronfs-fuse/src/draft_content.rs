@@ -5,6 +5,7 @@
 //! the bytes that were changed behind the upload. The commit of an edit sends the changes, and
 //! reuses the rest of the base.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -25,7 +26,7 @@ use tokio::task::block_in_place;
 
 use crate::inode_state::{build_placeholder, can_replace};
 use crate::queue::description::{ContentLayout, DraftDescription};
-use crate::spool::{Spool, SpoolFile};
+use crate::spool::{CHECKED_BLOCK_BYTES, Spool, SpoolFile};
 use crate::spool_directory::{DraftRecord, SpoolDirectory};
 
 /// The size of the pieces in which a commit reads the draft.
@@ -93,11 +94,36 @@ struct StreamedPrefix {
     changed_ranges: RangeSet<u64>,
 }
 
+/// A copy of the ranges of a spool and of their checksums. It is locked during each change of the spool.
+#[derive(Default)]
+struct SpoolIndex {
+    ranges: RangeSet<u64>,
+    checksums: BTreeMap<u64, u32>,
+}
+
+impl SpoolIndex {
+    /// Precedes a change of `range` in the spool of `record`.
+    fn prepare_change(&self, record: &DraftRecord, range: &Range<u64>) {
+        // After an error, the recovery file lists the changed blocks as damaged.
+        if self.ranges.overlaps(range)
+            && let Err(error) = record.advance_checksum_epoch()
+        {
+            tracing::warn!(%error, "cannot mark the checksums of a checkpoint as outdated");
+        }
+    }
+
+    /// Follows a change of `range` in `spool`.
+    fn copy_checksums(&mut self, spool: &Spool, range: &Range<u64>) {
+        let start = range.start - range.start % CHECKED_BLOCK_BYTES;
+        self.checksums.extend(spool.get_checksums().range(start..range.end));
+    }
+}
+
 /// What a checkpoint needs of a draft's content, whose lock an upload can hold for long.
 pub(crate) struct SharedLayout {
     pub record: Arc<DraftRecord>,
     file: OnceLock<Arc<SpoolFile>>,
-    ranges: Mutex<RangeSet<u64>>,
+    index: Mutex<SpoolIndex>,
     /// The version and the length of [`Base`].
     base: Mutex<(VersionId, u64)>,
     /// The last checkpoint has the changes before this time.
@@ -112,16 +138,48 @@ impl SharedLayout {
 
     /// Like [`Self::flush_write`], and those bytes then outlast a power cut.
     pub(crate) fn sync_writes(&self) -> io::Result<()> {
-        self.file.get().map_or(Ok(()), |file| file.flush_write()?.sync_data())
+        self.flush_write()?;
+        self.file.get().map_or(Ok(()), |file| file.sync_data())
+    }
+
+    /// Returns whether the disk may lack bytes of the spool that no later sync can save.
+    pub(crate) fn has_failed_sync(&self) -> bool {
+        self.file.get().is_some_and(|file| file.has_failed_sync())
     }
 
     /// Returns the layout of the first `length` bytes, without checksums.
     pub(crate) fn get_layout(&self, length: u64) -> ContentLayout {
-        let (mut ranges, (base_version, base_length)) =
-            (self.ranges.lock().clone(), *self.base.lock());
+        self.build_layout(&self.index.lock(), length)
+    }
+
+    fn build_layout(&self, index: &SpoolIndex, length: u64) -> ContentLayout {
+        let (mut ranges, (base_version, base_length)) = (index.ranges.clone(), *self.base.lock());
         ranges.remove(length..u64::MAX);
         let (ranges, base_length) = (ranges.into_iter().collect(), base_length.min(length));
         ContentLayout { ranges, base_version, base_length, checksums: None }
+    }
+
+    /// Writes the next checkpoint, unless the draft has no bytes, and returns whether it has. The spool
+    /// does not change meanwhile. The result of `describe` gets the layout and the checksums. This blocks.
+    pub(crate) fn write_checkpoint(
+        &self,
+        describe: impl FnOnce() -> DraftDescription,
+    ) -> io::Result<bool> {
+        let (index, mut description) = (self.index.lock(), describe());
+        let length = description.length;
+        description.layout = self.build_layout(&index, length);
+        if description.layout.ranges.is_empty() {
+            return Ok(false);
+        }
+        let mut checksums = index.checksums.clone();
+        // The spool has a write before the draft has its length.
+        if index.ranges.overlaps(&(length..u64::MAX)) {
+            checksums.split_off(&(length - length % CHECKED_BLOCK_BYTES));
+        }
+        description.extension.checkpoint_checksums =
+            Some((self.record.start_checkpoint(), checksums));
+        self.flush_write()?;
+        self.record.write_checkpoint(&description.encode()).map(|()| true)
     }
 }
 
@@ -151,7 +209,7 @@ impl DraftContent {
         let shared = Arc::new(SharedLayout {
             record: spool.record.clone(),
             file: OnceLock::new(),
-            ranges: Mutex::default(),
+            index: Mutex::default(),
             base: (entry.version, entry.size).into(),
             checkpointed_at: BootTime::ZERO.into(),
         });
@@ -296,10 +354,20 @@ impl DraftContent {
     pub(crate) fn write_at(&mut self, offset: u64, data: &Bytes) -> io::Result<()> {
         let range = offset..offset + data.len() as u64;
         self.record_change(range.clone());
+        let mut index = self.shared.index.lock();
+        index.prepare_change(&self.shared.record, &range);
         self.spool.write_at(offset, data)?;
         self.shared.file.get_or_init(|| self.spool.get_file().expect("the write has created it"));
-        self.shared.ranges.lock().insert(range);
+        index.copy_checksums(&self.spool, &range);
+        index.ranges.insert(range);
         Ok(())
+    }
+
+    /// Follows the unlink of the file, whose bytes nobody expects after a crash.
+    pub(crate) fn remove_names(&mut self) {
+        if let Err(error) = self.spool.remove_names() {
+            tracing::warn!(%error, "cannot remove the spool files of an unlinked file");
+        }
     }
 
     pub(crate) fn set_may_exceed_limit(&mut self, may_exceed_limit: bool) {
@@ -344,11 +412,16 @@ impl DraftContent {
     /// Discards every byte at or after `length`.
     pub(crate) fn truncate(&mut self, length: u64) -> io::Result<()> {
         self.record_change(length..u64::MAX);
+        let (removed_range, mut index) = (length..u64::MAX, self.shared.index.lock());
+        index.prepare_change(&self.shared.record, &removed_range);
         self.spool.truncate(length)?;
+        index.checksums.split_off(&(length - length % CHECKED_BLOCK_BYTES));
+        index.copy_checksums(&self.spool, &removed_range);
+        index.ranges.remove(removed_range);
+        drop(index);
         self.prefix.take_if(|_| length == 0);
         self.base.length = self.base.length.min(length);
         self.hidden_version.take_if(|_| length == 0);
-        self.shared.ranges.lock().remove(length..u64::MAX);
         self.share_base();
         Ok(())
     }
@@ -380,8 +453,24 @@ impl DraftContent {
                 _ => false,
             };
             if !is_retriable {
+                if matches!(&result, Err(error) if error.kind() == ErrorKind::Unavailable) {
+                    self.check_base().await?;
+                }
                 return result;
             }
+        }
+    }
+
+    /// Fails if the index has discarded a version that supplies bytes. Its reads are unavailable for
+    /// ever, which is no outage.
+    async fn check_base(&self) -> Result<()> {
+        if self.spool.list_gaps(0..self.base.length).iter().all(Range::is_empty) {
+            return Ok(());
+        }
+        let client = self.client.with_timeout(PROBE_TIMEOUT);
+        match open_version(&client, &self.volume, self.base.entry.version).await {
+            Err(error) if error.kind() == ErrorKind::NotFound => Err(error),
+            _ => Ok(()),
         }
     }
 

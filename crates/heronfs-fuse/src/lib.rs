@@ -165,7 +165,7 @@ pub async fn serve_mount(
     let probe = async { file_system.probe_kernel().await.map(|()| on_ready()) };
     let shutdown = async {
         shutdown.await;
-        file_system.write_back_all_pages().await;
+        file_system.refuse_changes().await;
     };
     let result = tokio::select! {
         result = session_end => {

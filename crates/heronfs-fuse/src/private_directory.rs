@@ -9,6 +9,22 @@ use std::path::{Path, PathBuf};
 use rustix::fs::{Mode, chmod};
 use rustix::process::geteuid;
 
+/// The mode of a file that can be the only copy of its bytes. `systemd-tmpfiles`, which removes old files
+/// from `/var/tmp`, skips those with the sticky bit.
+pub(crate) const FILE_MODE: u32 = 0o1600;
+
+/// Gives the sticky bit to the files in `directory` that an earlier release has created.
+pub(crate) fn exempt_files_from_cleanup(directory: &Path) {
+    for entry in fs::read_dir(directory).into_iter().flatten().flatten() {
+        if let Ok(metadata) = entry.metadata()
+            && metadata.is_file()
+            && metadata.mode() & Mode::SVTX.bits() == 0
+        {
+            let _ = chmod(entry.path(), Mode::from_raw_mode(metadata.mode()) | Mode::SVTX);
+        }
+    }
+}
+
 fn is_own_directory(path: &Path) -> bool {
     fs::symlink_metadata(path).is_ok_and(|it| it.is_dir() && it.uid() == geteuid().as_raw())
 }

@@ -15,12 +15,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rangemap::RangeSet;
+use rustix::fs::{Advice, fadvise};
 
 pub(crate) use self::file::SpoolFile;
 use crate::errno::is_out_of_space;
 use crate::queue::description::{ContentLayout, DraftDescription};
-use crate::queue::record::Part;
+use crate::queue::record::{Disk, Part};
 use crate::ranges::{intersect_ranges, locate_range};
+use crate::recovery::ValidRanges;
 use crate::spool_directory::{DraftRecord, SpoolDirectory};
 
 /// Each separate range is charged this much beyond its length, for its partly used disk block.
@@ -28,7 +30,7 @@ use crate::spool_directory::{DraftRecord, SpoolDirectory};
 pub(crate) const RANGE_OVERHEAD_BYTES: u64 = 4096;
 
 /// The size of the blocks that have a checksum. A write to a part of one reads the rest.
-const CHECKED_BLOCK_BYTES: u64 = 16 << 10;
+pub(crate) const CHECKED_BLOCK_BYTES: u64 = 16 << 10;
 
 /// A write of this length takes longer than its handover to another thread. Only a spool that has the
 /// second length defers one.
@@ -49,7 +51,7 @@ pub(crate) struct Spool {
     file: Option<Arc<SpoolFile>>,
     ranges: RangeSet<u64>,
     /// The CRC-32 of each block that overlaps `ranges`, by its offset. Bytes outside them count as zeros.
-    /// A spool that was opened from a checkpoint has none.
+    /// A spool that was opened from a checkpoint has none if its bytes were overwritten afterwards.
     checksums: BTreeMap<u64, u32>,
     stored_bytes: u64,
     charged_bytes: u64,
@@ -57,6 +59,8 @@ pub(crate) struct Spool {
     reserved_bytes: usize,
     /// Its size has no limit, and the bytes for which the disk has no room stay in memory.
     pub may_exceed_limit: bool,
+    /// Its file has no name, and it has no record on the disk.
+    is_anonymous: bool,
 }
 
 impl Spool {
@@ -78,6 +82,7 @@ impl Spool {
             charged_bytes,
             reserved_bytes,
             may_exceed_limit: false,
+            is_anonymous: false,
         }
     }
 
@@ -103,14 +108,27 @@ impl Spool {
         self.directory.add_charge(self.charged_bytes);
     }
 
-    fn create_file(&self) -> io::Result<File> {
-        match self.record.disk.open_or_create_file(Part::Data) {
+    fn create_file(&self) -> io::Result<Arc<SpoolFile>> {
+        let files = &self.record.disk;
+        let file = match files.open_or_create_file(Part::Data) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 self.directory.restore_directory()?;
-                self.record.disk.open_or_create_file(Part::Data)
+                files.open_or_create_file(Part::Data)?
             }
-            result => result,
+            result => result?,
+        };
+        if self.is_anonymous {
+            files.remove_file(Part::Data)?;
         }
+        let file = Arc::new(SpoolFile::from(file));
+        files.data_file.get_or_init(|| Arc::downgrade(&file));
+        Ok(file)
+    }
+
+    /// Removes the names of the files, so that a crash leaves no recovery file. The bytes stay usable.
+    pub(crate) fn remove_names(&mut self) -> io::Result<()> {
+        self.is_anonymous = true;
+        self.record.remove()
     }
 
     /// Returns the sparse file, once a write has created it.
@@ -146,12 +164,12 @@ impl Spool {
         }
         let file = match &self.file {
             Some(file) => file,
-            None => self.file.insert(Arc::new(self.create_file()?.into())),
+            None => self.file.insert(self.create_file()?),
         };
         let record_bytes = RECORD_HEADER_BYTES
             + range_count * RECORD_RANGE_BYTES
             + (self.checksums.len() + checksums.len()) * RECORD_CHECKSUM_BYTES;
-        if record_bytes > self.reserved_bytes {
+        if record_bytes > self.reserved_bytes && !self.is_anonymous {
             match self.record.reserve_commit(record_bytes.next_power_of_two()) {
                 // A user has removed the spool directory, so no record could find `file`.
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
@@ -259,7 +277,12 @@ impl Spool {
         let Some(file) = self.file.as_ref().filter(|_| self.stored_bytes > 0) else {
             return Ok(None);
         };
-        let (file, mut valid_ranges) = (file.end_writes(), self.ranges.clone());
+        let (spool_file, file, mut valid_ranges) = (file, file.end_writes(), self.ranges.clone());
+        if spool_file.sync_data().is_err() {
+            self.rewrite_blocks(file);
+        }
+        // The page cache can have bytes that the disk lacks.
+        let _ = fadvise(file, 0, None, Advice::DontNeed);
         valid_ranges.remove(file.metadata()?.len()..u64::MAX);
         for &offset in self.checksums.keys().filter(|&&offset| self.read_block(offset).is_err()) {
             valid_ranges.remove(offset..offset + CHECKED_BLOCK_BYTES);
@@ -267,11 +290,30 @@ impl Spool {
         file.set_len(description.length)?;
         let is_intact = valid_ranges == self.ranges;
         let is_complete = self.list_gaps(0..description.layout.base_length).is_empty();
-        let listed_ranges = (!is_complete || !is_intact).then_some(&valid_ranges);
+        let ranges = match is_complete && is_intact {
+            true => ValidRanges::All,
+            false => ValidRanges::Listed(&valid_ranges),
+        };
+        let description = DraftDescription {
+            may_be_applied: description.may_be_applied || self.record.may_be_applied(),
+            ..description.clone()
+        };
         let recovery = &self.directory.recovery;
         let path =
-            recovery.save_file(&self.record.disk, file, description, reason, listed_ranges)?;
+            recovery.save_file(&self.record.disk, file, Some(&description), reason, ranges)?;
         Ok(Some((path, is_intact)))
+    }
+
+    /// Follows a failed writeback, and writes the intact bytes of the page cache to `file` again.
+    fn rewrite_blocks(&self, file: &File) {
+        for &offset in self.checksums.keys() {
+            let Ok(data) = self.read_block(offset) else { continue };
+            let block = offset..offset + CHECKED_BLOCK_BYTES;
+            for part in self.ranges.overlapping(&block).map(|it| intersect_ranges(it, &block)) {
+                let _ = file.write_all_at(&data[locate_range(&part, offset)], part.start);
+            }
+        }
+        let _ = file.sync_data();
     }
 
     /// A decrease always succeeds.

@@ -10,8 +10,8 @@ use std::io::{self, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock, Weak};
 
 use heronfs_client::Client;
 use heronfs_proto::hash_tree::hash_content;
@@ -19,9 +19,12 @@ use parking_lot::Mutex;
 use rustix::fs::{IFlags, ioctl_getflags, ioctl_setflags};
 use rustix::io::Errno;
 
-use crate::private_directory::{create_private_directory, list_private_directories};
+use crate::private_directory::{
+    FILE_MODE, create_private_directory, exempt_files_from_cleanup, list_private_directories,
+};
 use crate::queue::record::{BootId, Disk, Part, Record};
 use crate::recovery::RecoveryDirectory;
+use crate::spool::SpoolFile;
 
 pub(crate) const SPOOL_DIRECTORY_NAME: &str = "heronfs-spool";
 /// Starts each [`RunName`]. A release leaves the files of a format that it does not know untouched.
@@ -112,6 +115,10 @@ impl Run {
         }
     }
 
+    pub(crate) fn sync_directory(&self) -> io::Result<()> {
+        File::open(&self.directory)?.sync_all()
+    }
+
     pub(crate) fn remove_lock_file(&self) {
         let _ = fs::remove_file(self.get_lock_path());
     }
@@ -130,15 +137,20 @@ impl Run {
     }
 
     pub(crate) fn get_record(&self, number: u64, boot_id: BootId) -> Arc<DraftRecord> {
-        Arc::new(Record::new(DraftFiles { run: self.clone(), number }, boot_id))
+        Arc::new(Record::new(
+            DraftFiles { run: self.clone(), number, data_file: OnceLock::new() },
+            boot_id,
+        ))
     }
 }
 
 /// The paths of one draft.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug)]
 pub(crate) struct DraftFiles {
     pub run: Run,
     pub number: u64,
+    /// The descriptor of [`Part::Data`] that has seen all its writes, and so every failed writeback.
+    pub data_file: OnceLock<Weak<SpoolFile>>,
 }
 
 impl DraftFiles {
@@ -158,7 +170,7 @@ impl DraftFiles {
 
     pub(crate) fn open_or_create_file(&self, part: Part) -> io::Result<File> {
         let mut options = File::options();
-        options.read(true).write(true).create(true).truncate(false).mode(0o600);
+        options.read(true).write(true).create(true).truncate(false).mode(FILE_MODE);
         options.open(self.get_path(part))
     }
 
@@ -195,7 +207,10 @@ impl Disk for DraftFiles {
     }
 
     fn sync_file(&self, part: Part) -> io::Result<()> {
-        self.open_file(part)?.sync_data()
+        match self.data_file.get().filter(|_| part == Part::Data).and_then(Weak::upgrade) {
+            Some(data_file) => data_file.sync_data(),
+            None => self.open_file(part)?.sync_data(),
+        }
     }
 
     fn rename_file(&self, source: Part, destination: Part) -> io::Result<()> {
@@ -207,7 +222,7 @@ impl Disk for DraftFiles {
     }
 
     fn sync_directory(&self) -> io::Result<()> {
-        File::open(&self.run.directory)?.sync_all()
+        self.run.sync_directory()
     }
 }
 
@@ -251,6 +266,7 @@ impl SpoolDirectory {
             io::Error::new(error.kind(), format!("cannot use spool directory {parent:?}: {error}"))
         })?;
         let recovery = RecoveryDirectory::open(&parent, run.directory.clone())?;
+        exempt_files_from_cleanup(&run.directory);
         let (next_number, charged_bytes) = Default::default();
         Ok(Arc::new(Self {
             parent,
@@ -278,6 +294,13 @@ impl SpoolDirectory {
             *lock_files = self.run.create_lock_file()?;
         }
         Ok(())
+    }
+
+    /// Writes back every file of the disk in one pass. Only a sync of each file reports its errors.
+    pub(crate) fn write_back_disk(&self) {
+        if let Ok(directory) = File::open(&self.run.directory) {
+            let _ = rustix::fs::syncfs(directory);
+        }
     }
 
     /// Returns how many more bytes both the disk and the size limit, raised by `extra_bytes`, permit.

@@ -19,11 +19,30 @@ pub(crate) struct SyncErrors {
     error_ids: HashMap<RemotePath, u64>,
     next_error_id: u64,
     evicted_errors: HashMap<Name, Errno>,
+    /// The last error of any file, and the number of such errors.
+    mount_error: Option<(Errno, u64)>,
+    reported_mount_error_count: u64,
 }
 
 impl SyncErrors {
     pub(crate) fn is_empty(&self) -> bool {
         self.errors.is_empty() && self.evicted_errors.is_empty()
+    }
+
+    /// Makes the next sync of the whole mount report `errno`.
+    pub(crate) fn insert_mount_error(&mut self, errno: Errno) {
+        self.mount_error = Some((errno, self.mount_error.map_or(0, |(_, count)| count) + 1));
+    }
+
+    pub(crate) fn get_reported_mount_error_count(&self) -> u64 {
+        self.reported_mount_error_count
+    }
+
+    /// Returns the error for a sync of the whole mount, at whose start `reported_count` errors were reported.
+    pub(crate) fn report_mount_error(&mut self, reported_count: u64) -> Option<Errno> {
+        let (errno, count) = self.mount_error.filter(|&(_, count)| count > reported_count)?;
+        self.reported_mount_error_count = count;
+        Some(errno)
     }
 
     /// Makes `errno` the error of the file that has `paths`.

@@ -6,7 +6,7 @@ use heronfs_proto::BootTime;
 use heronfs_proto::index::{OpenFileCommit, OpenFileId};
 
 use super::handles::View;
-use super::{ALL_PAGES, Caller, Draft, DraftKind, InodeState, Link, LockUse};
+use super::{ALL_PAGES, Caller, Draft, DraftKind, Handle, InodeState, Link, LockUse};
 use crate::processes::Opener;
 
 /// An event that commits some drafts.
@@ -22,6 +22,8 @@ pub(crate) enum CommitTrigger<'a> {
     /// The release of a handle that could write.
     Release,
     Rename,
+    /// A change elsewhere in the mount, while a mapping has outlasted the descriptors of its handle.
+    LaterChange,
     /// The release or the downgrade of the file's index lock, which has this mode.
     Unlock(Option<LockMode>),
     /// A lookup has returned another inode of the node, which has this version.
@@ -81,6 +83,8 @@ impl InodeState {
                     || draft.has_anonymous_writes
                     || (!draft.has_writes() && draft.openers.is_empty())
             }
+            // A process that has exited can have made these stores, and its exit sent no flush.
+            CommitTrigger::LaterChange => draft.has_anonymous_writes,
             // The new name must have the content that the program has written.
             CommitTrigger::Rename => self.creation.is_some() || draft.has_writes(),
             // Neither the truncation by a process that has not had the lock, nor, under a shared lock,
@@ -111,7 +115,7 @@ impl InodeState {
             {
                 CommitCause::Implicit
             }
-            CommitTrigger::Lookup(_) => CommitCause::Implicit,
+            CommitTrigger::Lookup(_) | CommitTrigger::LaterChange => CommitCause::Implicit,
             _ => CommitCause::Requested,
         }
     }
@@ -122,11 +126,12 @@ impl InodeState {
         draft.openers.get(&handle_id).copied()
     }
 
-    /// Returns whether the inode can have changes that no `close` commits.
+    /// Returns whether the inode can have changes that no `close` commits, or an error that none reports.
     pub(crate) fn may_commit_at_release(&self) -> bool {
         let has_changes = |draft: &Draft| draft.has_anonymous_writes || !draft.has_writes();
         self.linked_draft().is_some_and(has_changes)
             || (!self.is_unlinked() && self.may_have_dirty_pages())
+            || self.handles.values().any(Handle::has_unreported_error)
     }
 
     /// Returns whether the draft has changed since `start`. A truncation that waits for a lock of its own

@@ -1,6 +1,6 @@
 //! The uncommitted changes of an inode, apart from their bytes, and who has made them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use fuser::LockOwner;
 use heronfs_client::DirectoryReservation;
@@ -9,7 +9,8 @@ use heronfs_proto::index::{OpenFileCommit, UnixTime};
 
 use serde::{Deserialize, Serialize};
 
-use crate::processes::Opener;
+use super::Handle;
+use crate::processes::{Opener, WriterProcess};
 
 /// With more writers than this, every process counts as one.
 const MAX_WRITER_COUNT: usize = 64;
@@ -52,6 +53,13 @@ pub(crate) struct Draft {
     pub awaits_close: bool,
     /// The unreleased handles whose `open` created or truncated the file, by their IDs.
     pub openers: BTreeMap<u64, Opener>,
+    /// The unreleased handles through which a system call has written.
+    pub writing_handle_ids: BTreeSet<u64>,
+    /// Present once a handle that may have changed it is released, so that no call of those processes
+    /// can report its failure. It has those that are known.
+    pub released_writers: Option<BTreeSet<WriterProcess>>,
+    /// A write was refused because the mount is stopping, so it is never committed.
+    pub lacks_write: bool,
     /// Set for its commit, if that or the last one is implicit.
     pub open_file: Option<OpenFileCommit>,
     /// Keeps an S3 object from replacing the directory of a new file.
@@ -62,6 +70,15 @@ impl Draft {
     /// Returns whether it has changes other than a creation or a truncation by `open`.
     pub(crate) fn has_writes(&self) -> bool {
         self.has_anonymous_writes || self.awaits_close
+    }
+
+    /// Returns whether it may have a change that was made through `handle`.
+    pub(super) fn may_have_changes_of(&self, handle_id: u64, handle: &Handle) -> bool {
+        let may_be_anonymous =
+            handle.can_modify_pages() || (handle.is_writer() && self.awaits_close);
+        self.writing_handle_ids.contains(&handle_id)
+            || self.openers.contains_key(&handle_id)
+            || (self.has_anonymous_writes && may_be_anonymous)
     }
 
     /// Returns whether it may replace a whole file that another client has stored since its base.

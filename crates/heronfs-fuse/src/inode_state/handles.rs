@@ -8,10 +8,10 @@ use heronfs_client::{DirectoryReservation, Entry, File, LEASE_DURATION, LockMode
 use heronfs_proto::BootTime;
 use rustix::fs::OFlags;
 
-use super::{DraftKind, InodeState, Link, Output, Readership};
+use super::{Caller, DraftKind, InodeState, Link, Output, Readership};
 use crate::errno::Result;
 use crate::lock_table::Lock;
-use crate::processes::{Opener, ThreadProgress};
+use crate::processes::{Opener, ThreadProgress, WriterProcess};
 
 /// SQLite locks only these bytes of a database.
 const SQLITE_LOCK_BYTES: Range<u64> = 0x4000_0000..0x4000_0200;
@@ -24,6 +24,10 @@ pub(crate) struct Handle {
     pub opener_id: u32,
     /// The process of that thread, or 0 if it is unknown.
     pub process_id: u32,
+    /// That process, if it is known and the handle can write.
+    pub writer: Option<WriterProcess>,
+    /// Present if it permits a writable shared mapping, which can outlast the descriptors.
+    pub mapping_opener: Option<Opener>,
     /// Those of the `open`, with `O_CREAT` only if it has created the file.
     flags: OFlags,
     pub(super) view: View,
@@ -31,6 +35,13 @@ pub(crate) struct Handle {
     pub(super) lock_use: LockUse,
     /// The error of a commit that may have included its writes, or of the loss of its lock.
     pub(super) error: Option<Errno>,
+    /// Changes through it are not saved, and no call has reported that.
+    pub(super) has_unreported_error: bool,
+    /// A system call has written through it.
+    pub(super) has_written: bool,
+    /// Its process has closed one descriptor before any write. A shell does that in a redirection, which
+    /// it ends with `dup2`, and Linux discards the error of that flush.
+    is_redirected: bool,
     /// The oldest version that its process can have seen, until its first lock request.
     observed_version: Option<ObservedVersion>,
     /// The version's file with a read-ahead of its own.
@@ -109,6 +120,11 @@ impl Handle {
         Self {
             opener_id,
             process_id,
+            writer: None,
+            mapping_opener: None,
+            has_unreported_error: false,
+            has_written: false,
+            is_redirected: false,
             flags,
             view,
             usage,
@@ -118,6 +134,10 @@ impl Handle {
             reader,
             failed_read,
         }
+    }
+
+    pub(crate) fn has_unreported_error(&self) -> bool {
+        self.has_unreported_error
     }
 
     pub(crate) fn is_readable(&self) -> bool {
@@ -222,7 +242,13 @@ impl InodeState {
     pub(crate) fn release_handle(&mut self, handle_id: u64) -> Option<Handle> {
         let handle = self.handles.remove(&handle_id);
         if let Some(draft) = &mut self.draft {
+            if let Some(handle) =
+                handle.as_ref().filter(|it| draft.may_have_changes_of(handle_id, it))
+            {
+                draft.released_writers.get_or_insert_default().extend(handle.writer);
+            }
             draft.openers.remove(&handle_id);
+            draft.writing_handle_ids.remove(&handle_id);
         }
         if !self.has_writers() {
             self.writers = Default::default();
@@ -233,6 +259,52 @@ impl InodeState {
         }
         self.file.take_if(|_| self.handles.is_empty());
         handle
+    }
+
+    /// Follows a `close` of `handle_id` by `caller`, of the process `process_id`. Returns whether the
+    /// error that it returns, if any, counts as reported, and `None` if it is left to another `close`.
+    pub(crate) fn record_close(
+        &mut self,
+        handle_id: u64,
+        caller: Caller,
+        process_id: Option<u32>,
+    ) -> Option<bool> {
+        let handle = self.handles.get_mut(&handle_id)?;
+        let (is_opener, is_redirected) =
+            (process_id == Some(handle.process_id), handle.is_redirected);
+        handle.is_redirected |= is_opener && !handle.has_written;
+        let is_writer = is_opener || self.writers.contains(caller, process_id);
+        (is_redirected || is_writer).then_some(!is_redirected)
+    }
+
+    /// Precedes the failure of the draft. Returns the writers that have no handle left to report it, if any.
+    pub(crate) fn record_unreported_error(&mut self) -> Option<Vec<WriterProcess>> {
+        let draft = self.draft.as_ref()?;
+        for (&handle_id, handle) in &mut self.handles {
+            handle.has_unreported_error |= draft.may_have_changes_of(handle_id, handle);
+        }
+        draft.released_writers.as_ref().map(|writers| writers.iter().copied().collect())
+    }
+
+    /// Follows the loss of a writeback, which can have the stores of any mapping.
+    pub(crate) fn record_unreported_stores(&mut self) {
+        for handle in self.handles.values_mut().filter(|handle| handle.can_modify_pages()) {
+            handle.has_unreported_error = true;
+        }
+    }
+
+    /// Returns whether `handle_id` had an error that no call has reported. The caller reports it.
+    pub(crate) fn take_unreported_error(&mut self, handle_id: u64) -> bool {
+        let handle = self.handles.get_mut(&handle_id);
+        handle.is_some_and(|handle| std::mem::take(&mut handle.has_unreported_error))
+    }
+
+    /// Returns the known processes that can write to the inode or may have changed its draft.
+    pub(crate) fn list_writer_processes(&self) -> Vec<WriterProcess> {
+        let mut writers =
+            self.draft.as_ref().and_then(|it| it.released_writers.clone()).unwrap_or_default();
+        writers.extend(self.handles.values().filter_map(|handle| handle.writer));
+        writers.into_iter().collect()
     }
 
     pub(crate) fn find_handle(&self, handle_id: u64) -> Option<&Handle> {

@@ -134,6 +134,7 @@ impl InodeState {
         let (caller, mut length) = (write.get_caller(), self.get_length());
         if let Some(caller) = caller {
             self.writers.insert(caller, process_id);
+            self.handles.entry(write.handle_id).and_modify(|handle| handle.has_written = true);
             // The kernel keeps this length if the caller is killed.
             self.kernel_cache.former_lengths.insert(length);
             length = length.max(destination.end);
@@ -162,6 +163,7 @@ impl InodeState {
         draft.spooled_bytes = spooled_bytes;
         draft.has_anonymous_writes |= caller.is_none();
         draft.awaits_close |= caller.is_some();
+        draft.writing_handle_ids.extend(caller.map(|_| write.handle_id));
         !self.is_unlinked() && (self.is_local() || !write.is_append())
     }
 
@@ -271,6 +273,11 @@ impl InodeState {
         (draft.modified, draft.changed_at, draft.is_time_set) =
             (self.times.wall_time, self.now, false);
         draft
+    }
+
+    /// Follows a write that a stopping mount has refused.
+    pub(crate) fn record_refused_write(&mut self) {
+        self.draft.iter_mut().for_each(|draft| draft.lacks_write = true);
     }
 
     /// Follows a check that has found room for `byte_count` spooled bytes in the volume's quota.

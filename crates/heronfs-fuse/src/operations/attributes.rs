@@ -153,8 +153,9 @@ impl FileSystem {
         if let Some(length) = changes.size {
             if handle_id.is_none() {
                 self.require_write_access(&inode).await?;
+                let started_at = BootTime::now();
                 Box::pin(self.wait_for_exited_processes_in_truncation(&inode)).await?;
-                self.report_earlier_failure(inode_number, thread_id, BootTime::now())?;
+                Box::pin(self.wait_for_queued_data(&inode, thread_id, started_at)).await?;
             }
             self.record_write_under_locks(&inode, thread_id);
             self.resize_file(&inode, handle_id, thread_id, |_| length).await?;

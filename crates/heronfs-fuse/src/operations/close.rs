@@ -6,10 +6,14 @@ use fuser::{Errno, LockOwner};
 use heronfs_client::Error;
 
 use super::{Descriptor, FileSystem};
-use crate::errno::Result;
+use crate::errno::{Result, translate_error};
 use crate::inode::Inode;
 use crate::inode_state::{Caller, CommitCause, CommitTrigger};
 use crate::lock_table::LockOwnerId;
+
+pub(super) fn build_stop_error() -> Error {
+    Error::Unavailable("the mount was stopped".to_owned())
+}
 
 impl FileSystem {
     /// Serves each `close` of a descriptor, also of a duplicate. It ends the caller's POSIX locks.
@@ -21,24 +25,45 @@ impl FileSystem {
     ) -> Result<()> {
         let inode = self.get_inode(inode_number)?;
         let caller = Caller { thread_id, lock_owner: Some(lock_owner) };
-        let commit = self.commit_at_close(&inode, handle_id, caller);
+        let process_id = self.processes.find_process_id(thread_id);
+        let commit = self.commit_at_close(&inode, handle_id, caller, process_id);
         let release = self.release_record_locks(&inode, LockOwnerId::Record(lock_owner.0), commit);
         let result =
             self.write_back_during_flush(&inode, handle_id, caller.thread_id, release).await;
-        self.record_flush(&inode, handle_id, thread_id);
+        self.record_flush(&inode, handle_id);
+        self.assign_close_error(&inode, handle_id, caller, process_id);
         result?;
         if inode.lock_state().draft().is_some() {
             self.check_detachment();
         }
-        let result = inode.lock_state().check_handle(handle_id);
-        // A commit by another process has lost the stores of this one, which ignores the result.
-        if result.is_err()
-            && inode.lock_state().kernel_cache().rename_error.is_some()
-            && self.processes.is_exiting(thread_id)
-        {
-            self.record_unreported_failure(&inode, self.processes.find_session_id(thread_id));
+        inode.lock_state().check_handle(handle_id)
+    }
+
+    /// Precedes the reply to a `close`. If its caller cannot see the handle's error, its next change gets one.
+    fn assign_close_error(
+        &self,
+        inode: &Inode,
+        handle_id: u64,
+        caller: Caller,
+        process_id: Option<u32>,
+    ) {
+        let mut state = inode.lock_state();
+        let is_reported = state.record_close(handle_id, caller, process_id);
+        let Some(handle) = state.find_handle(handle_id).filter(|it| it.has_unreported_error())
+        else {
+            return;
+        };
+        let mut writers = Vec::from_iter(handle.writer);
+        drop(state);
+        let is_ignored =
+            is_reported == Some(false) || self.processes.may_be_exiting(caller.thread_id);
+        if is_ignored {
+            writers.extend(process_id.and_then(|id| self.processes.describe_writer(id)));
+            self.record_unreported_failure(inode, &writers);
         }
-        result
+        if is_ignored || is_reported.is_some() {
+            inode.lock_state().take_unreported_error(handle_id);
+        }
     }
 
     async fn commit_at_close(
@@ -46,6 +71,7 @@ impl FileSystem {
         inode: &Arc<Inode>,
         handle_id: u64,
         caller: Caller,
+        process_id: Option<u32>,
     ) -> Result<()> {
         let (opener, is_new) = {
             let state = inode.lock_state();
@@ -61,15 +87,11 @@ impl FileSystem {
                 .unwrap_or(!is_new),
             None => true,
         };
-        let process_id = self.processes.find_process_id(caller.thread_id);
         let trigger = CommitTrigger::Close { handle_id, caller, process_id, may_have_duplicate };
         let cause = inode.lock_state().get_commit_cause(trigger);
         let result = self.commit_on(inode, trigger).await;
         if cause == CommitCause::Requested {
             inode.lock_state().retain_version();
-        }
-        if result.is_err() && self.processes.is_exiting(caller.thread_id) {
-            self.record_unreported_failure(inode, self.processes.find_session_id(caller.thread_id));
         }
         result
     }
@@ -143,16 +165,12 @@ impl FileSystem {
         self.release_handle_locks(&inode, handle_id);
         let handle = inode.lock_state().release_handle(handle_id);
         if let Some(handle) = handle.filter(|handle| handle.is_writer()) {
-            let session_id = self.get_closer_session_id(handle_id);
+            if handle.has_unreported_error() {
+                self.record_unreported_failure(&inode, handle.writer.as_slice());
+            }
             let _registration = self.register_release(&inode, handle_id);
-            // Only a readable handle has mappings. The stores of another are reported by its `close`.
-            let has_stores = (handle.is_readable() || !self.has_unclosed_mappable_handle(&inode))
-                && inode.lock_state().draft().is_some_and(|it| it.has_anonymous_writes);
             let result = self.commit_on(&inode, CommitTrigger::Release).await;
             inode.lock_state().retain_version();
-            if result.is_err() && has_stores {
-                self.record_unreported_failure(&inode, session_id);
-            }
             result?;
         }
         Ok(())
@@ -165,12 +183,24 @@ impl FileSystem {
         }
     }
 
+    /// Fails once the mount is stopping, because a later write would reach no recovery file.
+    pub(super) fn require_running(&self) -> Result<()> {
+        if self.commits.is_closed() { Err(translate_error(build_stop_error())) } else { Ok(()) }
+    }
+
+    /// Precedes the unmount by the daemon, whose session serves the open files until its exit.
+    pub(crate) async fn refuse_changes(&self) {
+        self.commits.close();
+        self.write_back_all_pages().await;
+    }
+
     /// Ends the mount. If `are_files_closed`, the kernel has dropped the releases that would have
     /// committed the drafts that await no `close`. The others may be incomplete, and are kept for recovery.
     pub(crate) async fn finish_drafts(&self, are_files_closed: bool) {
         self.commits.close();
         self.commits.wait().await;
-        let inodes = self.lock_inodes().list_inodes(|state| state.linked_draft().is_some());
+        // A write that has the content of an inode can still be starting its draft.
+        let inodes = self.lock_inodes().list_changing_inodes();
         for inode in inodes {
             let mut locked = inode.lock_content().await;
             let awaits_close = locked.lock_state().linked_draft().map(|draft| draft.awaits_close);
@@ -178,8 +208,7 @@ impl FileSystem {
                 locked.lock_state().finish_append_call_if(|_| true);
                 let _ = self.commit_draft(&mut locked, CommitCause::Requested).await;
             } else if awaits_close.is_some() {
-                let error = Error::Unavailable("the mount was stopped".to_owned());
-                self.fail_draft(&mut locked, error).await;
+                self.fail_draft(&mut locked, build_stop_error()).await;
             }
         }
         self.stop_queue().await;

@@ -11,8 +11,9 @@ use heronfs_proto::index::{IndexError, OpenFileId, UnixTime};
 use heronfs_proto::{BLOCK_BYTES, BootTime};
 
 use super::FileSystem;
+use super::close::build_stop_error;
 use crate::draft_content::DraftContent;
-use crate::errno::{Result, translate_node_error};
+use crate::errno::Result;
 use crate::inode::{Inode, LockedInode};
 use crate::inode_state::{
     CommitCause, CommitTrigger, ConflictStep, Draft, DraftKind, InodeState, Publication,
@@ -88,6 +89,9 @@ impl FileSystem {
             let error =
                 Error::Stale { path: self.lock_inodes().describe_path(inode.number), version };
             return Err(Box::pin(self.fail_draft(locked, error)).await);
+        }
+        if draft.lacks_write {
+            return Err(Box::pin(self.fail_draft(locked, build_stop_error())).await);
         }
         if locked.lock_state().has_unfinished_append() {
             let error = Error::Unavailable("an append's system call has not ended".to_owned());
@@ -265,37 +269,5 @@ impl FileSystem {
         attributes.modified.take_if(|_| !draft.is_time_set && length > BLOCK_BYTES as u64);
         let options = WriteOptions { attributes, open_file: draft.open_file, ..Default::default() };
         content.append_to_file(client, path, options).await.map(Publication::Append)
-    }
-
-    /// Moves the draft's writes to the recovery directory, and makes its writers report `error`.
-    pub(super) async fn fail_draft(&self, locked: &mut LockedInode<'_>, error: Error) -> Errno {
-        if let Some(content) = locked.content.take() {
-            let description = self.describe_draft(locked.inode, |it| content.shared.get_layout(it));
-            if let Err(recovery_error) =
-                content.save_for_recovery(&description, &error.to_string()).await
-            {
-                let path = description.display_path;
-                tracing::error!(path, %error, %recovery_error, "cannot commit a file or keep its writes");
-            }
-        }
-        locked.release_name().await;
-        let errno = translate_node_error(error);
-        self.record_sync_error(locked.inode, errno);
-        self.change_inode(locked, |state| state.fail_draft(errno));
-        errno
-    }
-
-    /// Makes the next `fsync` of the file of `inode` report `errno`.
-    pub(super) fn record_sync_error(&self, inode: &Inode, errno: Errno) {
-        let paths = self.list_paths(inode);
-        self.sync_errors.lock().insert_error(paths, errno);
-    }
-
-    pub(super) fn take_sync_error(&self, inode: &Inode) -> Option<Errno> {
-        if self.sync_errors.lock().is_empty() {
-            return None;
-        }
-        let paths = self.list_paths(inode);
-        self.sync_errors.lock().take_error(&paths)
     }
 }

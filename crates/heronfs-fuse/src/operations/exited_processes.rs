@@ -1,7 +1,8 @@
 //! Makes each change follow the data of the processes that have already exited.
 //!
 //! No process waits for the release of a handle, which commits the stores of a mapping that has outlasted
-//! its descriptor, nor for the `close` of one that was killed in it.
+//! its descriptor, nor for the `close` of one that was killed in it. The exit of a process that shares
+//! such a mapping with another sends only writebacks.
 
 use std::collections::HashMap;
 use std::pin::pin;
@@ -10,18 +11,19 @@ use std::sync::Arc;
 use fuser::Errno;
 use heronfs_proto::BootTime;
 use parking_lot::Mutex;
+use tokio::sync::OnceCell;
 use tokio_util::sync::DropGuard;
 
 use super::FileSystem;
 use crate::errno::Result;
 use crate::inode::Inode;
-use crate::inode_state::Handle;
+use crate::inode_state::{CommitTrigger, Handle};
 use crate::interruption::wait_unless_killed;
 use crate::running_operations::RunningOperations;
 
 #[derive(Default)]
 pub(super) struct UnawaitedCommits {
-    /// The unreleased writable handles of which a descriptor was closed, by their IDs.
+    /// The unreleased writable handles of which a descriptor may have been closed, by their IDs.
     flushed_handles: Mutex<HashMap<u64, FlushedHandle>>,
     /// Those that can commit. They wait for no other process, so any change can wait for them.
     releases: RunningOperations<()>,
@@ -29,25 +31,35 @@ pub(super) struct UnawaitedCommits {
     interrupted_closes: RunningOperations<BootTime>,
 }
 
+#[derive(Clone)]
 struct FlushedHandle {
     inode: Arc<Inode>,
     /// No writeback before this time delays its release.
     settled_at: BootTime,
-    session_id: Option<u32>,
+    /// Whether `/proc` has shown one of its descriptors since its last flush.
+    has_descriptor: Arc<OnceCell<bool>>,
 }
 
 impl FileSystem {
-    /// Follows each `close` of a descriptor of `handle_id` by `thread_id`.
-    pub(super) fn record_flush(&self, inode: &Arc<Inode>, handle_id: u64, thread_id: u32) {
-        let may_commit = inode.lock_state().may_commit_at_release();
-        let session_id = may_commit.then(|| self.processes.find_session_id(thread_id)).flatten();
+    /// Follows each `close` of a descriptor of `handle_id`.
+    pub(super) fn record_flush(&self, inode: &Arc<Inode>, handle_id: u64) {
         let mut handles = self.unawaited_commits.flushed_handles.lock();
         // The release can overtake an interrupted flush.
         if inode.lock_state().find_handle(handle_id).is_some_and(Handle::is_writer) {
-            let handle =
-                FlushedHandle { inode: inode.clone(), settled_at: BootTime::ZERO, session_id };
-            handles.entry(handle_id).or_insert(handle);
+            let (inode, settled_at) = (inode.clone(), BootTime::ZERO);
+            let handle = FlushedHandle { inode, settled_at, has_descriptor: Arc::default() };
+            handles.entry(handle_id).or_insert(handle).has_descriptor = Arc::default();
         }
+    }
+
+    /// Follows a failure of `inode`. After a failed writeback, the kernel sends no flush for a `close`.
+    pub(super) fn watch_failed_mappings(&self, inode: &Arc<Inode>) {
+        let is_failed =
+            |handle: &Handle| handle.can_modify_pages() && handle.has_unreported_error();
+        let handle_ids = Vec::from_iter(
+            inode.lock_state().iter_handles().filter(|(_, it)| is_failed(it)).map(|(id, _)| id),
+        );
+        handle_ids.into_iter().for_each(|handle_id| self.record_flush(inode, handle_id));
     }
 
     /// Follows the removal of `handle_id` from `inode`, before the first wait of its release. Later
@@ -58,19 +70,6 @@ impl FileSystem {
         let registration = has_draft.then(|| releases.register_operation(()));
         flushed_handles.lock().remove(&handle_id);
         registration
-    }
-
-    /// Returns the session of the first process that has closed a descriptor of `handle_id`.
-    pub(super) fn get_closer_session_id(&self, handle_id: u64) -> Option<u32> {
-        self.unawaited_commits.flushed_handles.lock().get(&handle_id)?.session_id
-    }
-
-    /// Returns whether a handle can modify pages of `inode`, and none of its descriptors was closed yet.
-    pub(super) fn has_unclosed_mappable_handle(&self, inode: &Inode) -> bool {
-        let flushed_handles = self.unawaited_commits.flushed_handles.lock();
-        inode.lock_state().iter_handles().any(|(handle_id, handle)| {
-            handle.can_modify_pages() && !flushed_handles.contains_key(&handle_id)
-        })
     }
 
     /// Makes later changes wait until the result is dropped.
@@ -119,13 +118,16 @@ impl FileSystem {
         for (&handle_id, handle) in &*flushed_handles.lock() {
             let is_own = own_inode.is_some_and(|own| own.number == handle.inode.number);
             if !is_own && handle.inode.lock_state().may_commit_at_release() {
-                handles.push((handle_id, handle.inode.clone(), handle.settled_at));
+                handles.push((handle_id, handle.clone()));
             }
         }
         if !handles.is_empty() {
             Box::pin(self.session_threads.wait_for_earlier_requests()).await;
             if can_write_back {
-                Box::pin(self.wait_for_delayed_releases(handles)).await;
+                Box::pin(self.wait_for_delayed_releases(&handles)).await;
+            }
+            for (handle_id, handle) in &handles {
+                Box::pin(self.finish_stores(*handle_id, handle)).await;
             }
         }
         releases.wait_for_operations(&()).await;
@@ -133,9 +135,29 @@ impl FileSystem {
         wait_unless_killed(closes).await.map(drop)
     }
 
+    /// Commits the stores that were written back, or makes a change report their loss, if only mappings
+    /// keep `handle_id`. While it has a descriptor, the exit of a process flushes that.
+    async fn finish_stores(&self, handle_id: u64, handle: &FlushedHandle) {
+        let (inode, trigger) = (&handle.inode, CommitTrigger::LaterChange);
+        let origin = {
+            let state = inode.lock_state();
+            let is_due = |it: &&Handle| it.has_unreported_error() || state.is_commit_due(trigger);
+            state.find_handle(handle_id).filter(is_due).map(|it| (it.mapping_opener, it.writer))
+        };
+        let Some((Some(opener), writer)) = origin else { return };
+        let search =
+            async || self.processes.has_descriptor(opener, inode.number).await == Some(true);
+        if !*handle.has_descriptor.get_or_init(search).await {
+            let _ = self.commit_on(inode, trigger).await;
+            if inode.lock_state().take_unreported_error(handle_id) {
+                self.record_unreported_failure(inode, writer.as_slice());
+            }
+        }
+    }
+
     /// Returns once the kernel has sent those releases of `handles` that only awaited writebacks.
-    async fn wait_for_delayed_releases(&self, handles: Vec<(u64, Arc<Inode>, BootTime)>) {
-        for (handle_id, inode, settled_at) in handles {
+    async fn wait_for_delayed_releases(&self, handles: &[(u64, FlushedHandle)]) {
+        for &(handle_id, FlushedHandle { ref inode, settled_at, .. }) in handles {
             // Before Linux 6.16, `munmap` returns once its writebacks are queued, and the release
             // follows their replies. That of the watchdog's own handle is queued behind it.
             let has_writebacks = {
@@ -147,7 +169,7 @@ impl FileSystem {
                     && (is_recent || state.kernel_cache().writeback_count > 0)
             };
             if has_writebacks {
-                self.write_back_pages(&inode).await;
+                self.write_back_pages(inode).await;
                 self.session_threads.wait_for_earlier_requests().await;
                 if let Some(handle) =
                     self.unawaited_commits.flushed_handles.lock().get_mut(&handle_id)

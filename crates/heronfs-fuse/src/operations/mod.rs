@@ -2,10 +2,12 @@
 
 mod append_calls;
 mod attributes;
+mod checkpoints;
 mod close;
 mod commit;
 mod directory;
 mod exited_processes;
+mod failed_drafts;
 mod hidden_drafts;
 mod kernel_probe;
 mod locks;
@@ -70,6 +72,7 @@ pub(crate) struct FileSystem {
     spool_directory: Arc<SpoolDirectory>,
     queue: CommitQueue,
     queue_tasks: queueing::QueueTasks,
+    checkpoints: checkpoints::Checkpoints,
     unawaited_commits: exited_processes::UnawaitedCommits,
     unreported_failures: unreported_failures::UnreportedFailures,
     pub watchdog: Watchdog,
@@ -94,6 +97,7 @@ pub(crate) struct FileSystem {
     expects_read: AtomicBool,
     /// The volumes that a lookup has found, so that the removal of a grant is reported as such.
     found_volumes: Mutex<HashSet<Name>>,
+    /// The commits and the writebacks in progress. It is closed once the mount is stopping.
     commits: TaskTracker,
     owner: EntryOwner,
     mounted_at: SystemTime,
@@ -126,6 +130,7 @@ impl FileSystem {
             weak_self: weak_self.clone(),
             queue: CommitQueue::new(client.clone(), spool_directory.clone()),
             queue_tasks: Default::default(),
+            checkpoints: Default::default(),
             unawaited_commits: Default::default(),
             unreported_failures: Default::default(),
             client,
@@ -200,11 +205,16 @@ impl FileSystem {
         .map_err(translate_error)
     }
 
+    /// Returns the name of `inode` in the node of its parent.
+    fn find_name_path(&self, inode: &Inode) -> Option<RemotePath> {
+        let location = self.lock_inodes().get_location(inode.number).ok()?;
+        self.build_path(&location).ok()
+    }
+
     /// Returns the paths by which [`SyncErrors`] knows the file of `inode`.
     fn list_paths(&self, inode: &Inode) -> Vec<RemotePath> {
-        let location = self.lock_inodes().get_location(inode.number);
         let mut paths = vec![inode.get_path()];
-        paths.extend(location.and_then(|location| self.build_path(&location)));
+        paths.extend(self.find_name_path(inode));
         paths.dedup();
         paths
     }

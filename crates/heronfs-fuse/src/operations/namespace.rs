@@ -188,10 +188,10 @@ impl FileSystem {
                 Some(locked).filter(|locked| locked.lock_state().creation().is_some());
         }
         let output = self.take_committed_name(location, path, mutate).await?;
-        if let Some(locked) = locked_new_file {
+        if let Some(mut locked) = locked_new_file {
             locked.release_name().await;
             self.lock_inodes().remove_new_file(locked.inode, location);
-            self.record_unlink(&locked, None);
+            self.record_unlink(&mut locked, None);
         }
         self.sync_errors.lock().remove_path(path);
         Ok(output)
@@ -215,7 +215,7 @@ impl FileSystem {
             if !self.lock_inodes().list_new_files(inode.number).is_empty() {
                 return Err(Errno::ENOTEMPTY);
             }
-            let locked = inode.lock_content().await;
+            let mut locked = inode.lock_content().await;
             let (version, has_readers) = {
                 let state = locked.lock_state();
                 (version.max(state.entry().version), state.has_readers())
@@ -228,7 +228,7 @@ impl FileSystem {
                 Err(Error::Index(IndexError::VersionMismatch { .. })) => drop(locked),
                 result => {
                     let output = result.map_err(translate_error)?;
-                    self.record_unlink(&locked, held_file);
+                    self.record_unlink(&mut locked, held_file);
                     // An expired lock is restored only on the version that is known under it.
                     let node_lock = self.find_required_lock(&inode);
                     node_lock.inspect(|node_lock| node_lock.set_version(None));
@@ -263,7 +263,7 @@ impl FileSystem {
                 let node_id = locked.lock_state().entry().node_id();
                 self.fail_draft(&mut locked, IndexError::NoSuchNode(node_id).into()).await;
             } else if draft.is_some() {
-                self.record_unlink(&locked, None);
+                self.record_unlink(&mut locked, None);
             }
         }
     }
@@ -275,7 +275,10 @@ impl FileSystem {
     }
 
     /// Records that this mount has taken the inode's name. `held_file` is from [`Self::hold_version`].
-    fn record_unlink(&self, locked: &LockedInode<'_>, held_file: Option<File>) {
+    fn record_unlink(&self, locked: &mut LockedInode<'_>, held_file: Option<File>) {
+        if let Some(content) = locked.content.as_mut() {
+            tokio::task::block_in_place(|| content.remove_names());
+        }
         self.lock_inodes().remove_name(locked.inode.number);
         let mut state = locked.lock_state();
         state.advance_change_time();

@@ -180,7 +180,14 @@ impl FileSystem {
             ));
         }
         let observed_version = self.record_observed_version(inode, process_id, flags);
-        let handle = Handle::new(flags, thread_id, process_id, observed_version);
+        let mut handle = Handle::new(flags, thread_id, process_id, observed_version);
+        if handle.is_writer() {
+            handle.writer = self.processes.describe_writer(process_id);
+        }
+        if handle.can_modify_pages() {
+            let describe_opener = || self.processes.describe_opener(thread_id, process_id);
+            handle.mapping_opener = Some(opener.map_or_else(describe_opener, |(opener, _)| opener));
+        }
         let has_record_locks = self.has_record_locks(inode);
         let reply_flags =
             locked.lock_state().open_handle(handle_id, handle, opener, has_record_locks);

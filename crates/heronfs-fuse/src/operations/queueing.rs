@@ -1,43 +1,34 @@
 //! The mount's side of the commit queue: what it records of a draft, and which calls wait.
 
-use std::collections::HashMap;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
-use fuser::Errno;
-use futures::future::{join_all, try_join_all};
-use futures::{StreamExt, stream};
+use futures::future::{join_all, join3};
 use heronfs_client::{Client, Condition, Error, ErrorKind, Name, NodeLock, RemotePath};
 use heronfs_proto::BootTime;
 use heronfs_proto::index::UnixTime;
-use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 use tokio_util::sync::CancellationToken;
 
 use super::FileSystem;
-use crate::draft_content::{DraftContent, SharedLayout};
-use crate::errno::{Result, is_out_of_space, translate_error, translate_node_error};
+use crate::draft_content::DraftContent;
+use crate::errno::{Result, translate_error};
 use crate::inode::Inode;
-use crate::inode_state::Draft;
 use crate::interruption::wait_unless_killed;
-use crate::queue::description::{ContentLayout, DraftDescription, Expectation};
+use crate::queue::description::{
+    ContentLayout, DescriptionExtension, DraftDescription, Expectation,
+};
 use crate::queue::{CommitGuards, QueuedCommit};
 
-/// With [`MIN_CHECKPOINT_AGE`], this leaves the disk 10 s to keep the promise of 30 s.
-const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(15);
-/// Most younger drafts are committed before the next checkpoint, and so never wait for the disk.
-const MIN_CHECKPOINT_AGE: Duration = Duration::from_secs(5);
-/// A periodic checkpoint waits this long for the modified pages of mappings.
-const WRITEBACK_TIMEOUT: Duration = Duration::from_secs(3);
-/// The file system can join the syncs of this many drafts in one flush of its disk.
-const MAX_CONCURRENT_CHECKPOINTS: usize = 16;
+/// A mount looks this often for the drafts of daemons that have ended.
+const ADOPTION_INTERVAL: Duration = Duration::from_secs(15);
 /// A mount that ends waits at most this long for its queue.
 const MAX_FINAL_WAIT: Duration = Duration::from_secs(3);
+/// A description names at most this many writers, so that it fits the reserve of its commit record.
+const MAX_DESCRIBED_WRITERS: usize = 64;
 
 #[derive(Default)]
 pub(super) struct QueueTasks {
-    /// The content of each draft, by inode number.
-    layouts: Mutex<HashMap<u64, Weak<SharedLayout>>>,
     stop: CancellationToken,
     /// Held while the queue attempts commits.
     attempts: tokio::sync::Mutex<()>,
@@ -46,7 +37,7 @@ pub(super) struct QueueTasks {
 impl FileSystem {
     /// Takes over what earlier daemons have left, and starts the attempts and the checkpoints.
     pub(crate) fn start_queue(self: &Arc<Self>) {
-        tokio::task::block_in_place(|| self.queue.adopt_orphans(true));
+        tokio::task::block_in_place(|| self.adopt_orphans(true));
         if let used_bytes @ 1.. = self.spool_directory.recovery.get_used_bytes() {
             tracing::warn!(
                 used_bytes,
@@ -57,18 +48,11 @@ impl FileSystem {
         tokio::spawn(async move {
             let QueueTasks { stop, attempts, .. } = &file_system.queue_tasks;
             let _attempts_guard = attempts.lock().await;
-            let record_failure = |description: &DraftDescription, error| {
-                let (paths, errno) =
-                    (vec![description.target.clone()], translate_node_error(error));
-                file_system.sync_errors.lock().insert_error(paths, errno);
-                file_system.unreported_failures.record_queue_failure(description);
-            };
-            let attempts = file_system.queue.run_attempts(record_failure);
-            stop.run_until_cancelled(futures::future::join(
-                attempts,
-                file_system.run_checkpoints(),
-            ))
-            .await;
+            let attempts = file_system.queue.run_attempts(|description, cause| {
+                file_system.record_queue_failure(description, cause);
+            });
+            let tasks = join3(attempts, file_system.run_checkpoints(), file_system.run_adoptions());
+            stop.run_until_cancelled(tasks).await;
         });
     }
 
@@ -83,106 +67,24 @@ impl FileSystem {
         self.spool_directory.run.remove_lock_file();
     }
 
-    /// Returns the content for a new draft of `inode`.
-    pub(super) fn create_content(&self, inode: &Inode) -> DraftContent {
-        let entry = inode.lock_state().entry().clone();
-        let (client, directory) = (self.client.clone(), self.spool_directory.clone());
-        let content = DraftContent::new(client, inode.volume.clone(), directory, entry);
-        self.queue_tasks.layouts.lock().insert(inode.number, Arc::downgrade(&content.shared));
-        content
+    fn adopt_orphans(&self, is_starting: bool) {
+        self.queue.adopt_orphans(is_starting, |description, cause| {
+            self.record_queue_failure(description, cause);
+        });
     }
 
-    async fn run_checkpoints(self: &Arc<Self>) {
+    async fn run_adoptions(self: &Arc<Self>) {
         loop {
-            let next_start = tokio::time::sleep(CHECKPOINT_INTERVAL);
-            // The first failure has been logged.
-            let _ = self.write_checkpoints(MIN_CHECKPOINT_AGE, WRITEBACK_TIMEOUT).await;
-            next_start.await;
+            tokio::time::sleep(ADOPTION_INTERVAL).await;
             let file_system = self.clone();
             let _ = spawn_blocking(move || {
                 let _ = file_system.spool_directory.restore_directory();
                 file_system.spool_directory.recovery.remove_unused_origins();
-                file_system.queue.adopt_orphans(false);
+                file_system.adopt_orphans(false);
+                file_system.remove_ended_sessions();
             })
             .await;
         }
-    }
-
-    /// Makes each draft that is at least `min_age` old outlast a power cut. On a full disk that takes a commit.
-    async fn write_checkpoints(
-        self: &Arc<Self>,
-        min_age: Duration,
-        writeback_timeout: Duration,
-    ) -> Result<()> {
-        let (inodes, started_at) = (self.lock_inodes().list_changing_inodes(), BootTime::now());
-        // In a task, because a writeback must not be canceled.
-        let writebacks =
-            inodes.iter().filter(|it| it.lock_state().may_have_dirty_pages()).map(|it| {
-                let (file_system, inode) = (self.clone(), it.clone());
-                tokio::spawn(async move { file_system.write_back_pages(&inode).await })
-            });
-        let _ = tokio::time::timeout(writeback_timeout, join_all(writebacks)).await;
-        self.queue_tasks.layouts.lock().retain(|_, layout| layout.strong_count() > 0);
-        let checkpoints = inodes.into_iter().filter_map(|inode| {
-            // A store can be much older than the draft that its writeback starts.
-            let is_due =
-                |it: &Draft| it.has_anonymous_writes || it.started_at + min_age <= started_at;
-            let changed_at = inode.lock_state().draft().filter(|it| is_due(it))?.changed_at;
-            let layout = self.queue_tasks.layouts.lock().get(&inode.number)?.upgrade()?;
-            let file_system = self.clone();
-            Some(spawn_blocking(move || {
-                file_system.write_checkpoint(&inode, &layout, changed_at).map_err(|error| {
-                    let path = file_system.lock_inodes().describe_path(inode.number);
-                    tracing::warn!(path, %error, "cannot write the checkpoint of an open file");
-                    if is_out_of_space(&error) {
-                        tokio::spawn(async move {
-                            let mut locked = file_system.lock_content_for_commit(&inode).await;
-                            file_system.commit_draft_implicitly(&mut locked).await
-                        });
-                    }
-                    translate_error(Error::from_io("cannot write a checkpoint", error))
-                })
-            }))
-        });
-        let results = stream::iter(checkpoints).buffer_unordered(MAX_CONCURRENT_CHECKPOINTS);
-        let results: Vec<_> = results.collect().await;
-        results.into_iter().try_for_each(|result| result.unwrap_or(Err(Errno::EIO)))
-    }
-
-    fn write_checkpoint(
-        &self,
-        inode: &Inode,
-        layout: &SharedLayout,
-        changed_at: BootTime,
-    ) -> std::io::Result<()> {
-        let (record, mut checkpointed_at) = (&layout.record, layout.checkpointed_at.lock());
-        if inode.lock_state().is_unlinked() {
-            return record.remove_checkpoint();
-        }
-        if record.has_started_commit() {
-            layout.sync_writes()?;
-            return record.sync_commit();
-        }
-        let started_at = BootTime::now();
-        if changed_at >= *checkpointed_at {
-            let description = self.describe_draft(inode, |length| layout.get_layout(length));
-            if !description.layout.ranges.is_empty() {
-                layout.flush_write()?;
-                record.write_checkpoint(&description.encode())?;
-            }
-            *checkpointed_at = started_at;
-        }
-        Ok(())
-    }
-
-    /// Serves `syncfs`, and an `fsync` of the root: closed files are committed, and open ones outlast a power cut.
-    /// It commits those only on a full disk, because any program on the host would so publish partial files.
-    pub(crate) async fn sync_file_system(self: &Arc<Self>) -> Result<()> {
-        self.wait_for_exited_processes(None).await?;
-        let result = self.write_checkpoints(Duration::ZERO, Duration::MAX).await;
-        let commits = self.queue.list_all_commits();
-        let waits = commits.iter().map(|it| self.queue.wait_for_commit(&self.client, it));
-        try_join_all(waits).await.map_err(translate_error).and(result)
     }
 
     /// Describes the draft of `inode`. `get_layout` receives its length.
@@ -204,7 +106,9 @@ impl FileSystem {
         };
         let draft = state.draft().cloned().unwrap_or_default();
         let (length, creation_mode) = (state.get_length(), state.entry().mode);
+        let mut writers = state.list_writer_processes();
         drop(state);
+        writers.truncate(MAX_DESCRIBED_WRITERS);
         DraftDescription {
             sequence: self.spool_directory.allocate_number(),
             described_at: UnixTime::now(),
@@ -221,6 +125,12 @@ impl FileSystem {
             creation_mode,
             modified: draft.is_time_set.then_some(draft.modified),
             layout: get_layout(length),
+            extension: DescriptionExtension {
+                name_path: self.find_name_path(inode),
+                boot_id: Some(self.spool_directory.boot_id),
+                writers,
+                ..Default::default()
+            },
         }
     }
 
@@ -262,20 +172,31 @@ impl FileSystem {
         let Ok(inode) = self.get_inode(inode_number) else { return Ok(()) };
         let started_at = BootTime::now();
         self.wait_for_exited_processes(None).await?;
-        let queued_commits = self.queue.wait_for_volume(&inode.volume);
-        wait_unless_killed(queued_commits).await?.map_err(translate_error)?;
-        self.report_earlier_failure(inode_number, thread_id, started_at)
+        self.wait_for_queued_data(&inode, thread_id, started_at).await
     }
 
-    /// Waits for the queued commits in `volume` whose target satisfies `is_selected`.
+    /// The part of [`Self::wait_for_earlier_data`] that follows the wait for exited processes.
+    pub(super) async fn wait_for_queued_data(
+        &self,
+        inode: &Inode,
+        thread_id: u32,
+        started_at: BootTime,
+    ) -> Result<()> {
+        let queued_commits = self.queue.wait_for_volume(&inode.volume);
+        wait_unless_killed(queued_commits).await?.map_err(translate_error)?;
+        self.require_running()?;
+        self.report_earlier_failure(inode.number, thread_id, started_at)
+    }
+
+    /// Waits for the queued commits in `volume` that satisfy `is_selected`.
     async fn wait_for_targets(
         &self,
         client: &Client,
         volume: &Name,
-        is_selected: impl Fn(&RemotePath) -> bool,
+        is_selected: impl Fn(&DraftDescription) -> bool,
     ) -> Result<(), Error> {
         let mut commits = self.queue.list_commits(volume).into_iter();
-        match commits.rfind(|commit| is_selected(&commit.description.target)) {
+        match commits.rfind(|commit| is_selected(&commit.description)) {
             Some(commit) => Box::pin(self.queue.wait_for_commit(client, &commit)).await,
             None => Ok(()),
         }
@@ -294,8 +215,9 @@ impl FileSystem {
             Err(error) if error.kind() == ErrorKind::NotFound => None,
             entry => Some(RemotePath::from_node(path.volume.clone(), entry?.node_id())),
         };
-        let is_selected =
-            |target: &RemotePath| target == path || Some(target) == node_path.as_ref();
+        let is_selected = |description: &DraftDescription| {
+            description.iter_paths().any(|it| it == path || Some(it) == node_path.as_ref())
+        };
         self.wait_for_targets(client, &path.volume, is_selected).await
     }
 
@@ -305,13 +227,15 @@ impl FileSystem {
         directory: &RemotePath,
     ) -> Result<(), Error> {
         let node_id = directory.path.anchor();
-        let is_child = |target: &RemotePath| target.path.anchor() == node_id;
+        let is_child = |it: &DraftDescription| it.target.path.anchor() == node_id;
         self.wait_for_targets(&self.client, &directory.volume, is_child).await
     }
 
     /// Waits for the queued commits of the file of `inode`.
     pub(super) async fn wait_for_queued_node(&self, inode: &Inode) -> Result<()> {
-        let is_selected = |target: &RemotePath| *target == inode.get_path();
+        let paths = self.list_paths(inode);
+        let is_selected =
+            |description: &DraftDescription| description.iter_paths().any(|it| paths.contains(it));
         self.wait_for_targets(&self.client, &inode.volume, is_selected)
             .await
             .map_err(translate_error)
@@ -330,6 +254,6 @@ impl FileSystem {
             Box::pin(self.queue.wait_for_commit(&self.client, &commit)).await?;
         }
         let path = RemotePath::from_node(node_lock.volume().clone(), node_lock.node_id());
-        self.wait_for_targets(&self.client, &path.volume, |target| *target == path).await
+        self.wait_for_targets(&self.client, &path.volume, |it| it.target == path).await
     }
 }

@@ -36,6 +36,10 @@ impl FileSystem {
         thread_id: u32,
     ) -> Result<Vec<Bytes>> {
         let (inode, handle_id) = (self.get_inode(descriptor.inode_number)?, descriptor.handle_id);
+        // A store into this page would follow the last writeback.
+        if inode.lock_state().iter_handles().any(|(_, handle)| handle.can_modify_pages()) {
+            self.require_running()?;
+        }
         let is_repeated = inode.lock_state().take_failed_read(handle_id, range.start)?;
         let (file_system, read_inode, read_range) = (self.clone(), inode.clone(), range.clone());
         let read = async move {

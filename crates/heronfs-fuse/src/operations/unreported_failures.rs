@@ -1,8 +1,9 @@
-//! Fails the marker of a job whose output has become a recovery file after its exit.
+//! Fails the marker of a job whose output is not saved, if no call of that job has reported it.
 //!
-//! No call of that process can report the failure, so one later change does. A failure of every later
-//! change would hit unrelated jobs, and the `rm` that frees the quota.
+//! One later change of the job's session does, and one in the file's directory. A failure of every
+//! later change would hit unrelated jobs, and the `rm` that frees the quota.
 
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
 
 use fuser::Errno;
@@ -13,116 +14,191 @@ use parking_lot::Mutex;
 use super::FileSystem;
 use crate::errno::Result;
 use crate::inode::Inode;
+use crate::processes::{WriterProcess, has_ended};
 
-use crate::queue::description::DraftDescription;
+/// A change of another session that comes later than this after a failure is not that job's.
+const DIRECTORY_REPORT_PERIOD: Duration = Duration::from_secs(60);
 
-/// A change that comes later than this after a failure is not that job's.
-const FAILURE_REPORT_PERIOD: Duration = Duration::from_secs(60);
-
-/// Which changes in the volume of a failure get an error.
-#[derive(Clone, Copy)]
-enum Recipients {
-    /// The first in the file's directory, and the first of the writer's session, if that is known.
-    Job { session_id: Option<u32> },
-    /// The first in the file's directory, and all that have waited for the queued commit.
-    Waiters,
-    /// The first of this session. Another has had the error in the file's directory.
-    Session(u32),
-    /// Those that have waited for the queued commit. One has had the error.
-    RemainingWaiters,
-}
-
-struct Failure {
+/// A failure that changes in its volume report, whatever their session.
+struct RecentFailure {
     time: BootTime,
     volume: Name,
     display_path: String,
-    recipients: Recipients,
+    /// The next change in the file's directory reports it.
+    awaits_directory_change: bool,
+    /// So does each change that has waited for its queued commit.
+    was_queued: bool,
 }
 
 #[derive(Default)]
-pub(super) struct UnreportedFailures(Mutex<Vec<Failure>>);
+struct Failures {
+    recent: Vec<RecentFailure>,
+    /// The display paths that the next change of a session reports, by session ID. A path that has a
+    /// process ID is reported only after the exit of that process.
+    by_session: HashMap<u32, BTreeMap<String, Option<u32>>>,
+}
+
+#[derive(Default)]
+pub(super) struct UnreportedFailures(Mutex<Failures>);
 
 impl UnreportedFailures {
-    fn insert_failure(&self, volume: Name, display_path: String, recipients: Recipients) {
+    /// Records that `writers` have not learned of the failure of the file `display_path` in `volume`.
+    pub(super) fn insert_failure(
+        &self,
+        volume: &Name,
+        display_path: &str,
+        writers: &[WriterProcess],
+        was_queued: bool,
+    ) {
         let (time, mut failures) = (BootTime::now(), self.0.lock());
-        failures.retain(|failure| time - failure.time < FAILURE_REPORT_PERIOD);
-        failures.push(Failure { time, volume, display_path, recipients });
+        for writer in writers {
+            let paths = failures.by_session.entry(writer.session_id).or_default();
+            paths.insert(display_path.to_owned(), None);
+        }
+        let expired_count =
+            failures.recent.partition_point(|it| time - it.time >= DIRECTORY_REPORT_PERIOD);
+        failures.recent.drain(..expired_count);
+        failures.recent.push(RecentFailure {
+            time,
+            volume: volume.clone(),
+            display_path: display_path.to_owned(),
+            awaits_directory_change: true,
+            was_queued,
+        });
     }
 
-    /// Follows a queued commit that has become a recovery file.
-    pub(super) fn record_queue_failure(&self, description: &DraftDescription) {
-        let DraftDescription { target, display_path, .. } = description;
-        self.insert_failure(target.volume.clone(), display_path.clone(), Recipients::Waiters);
+    /// Records that `writers` had the file `display_path` open when its daemon crashed. One that is
+    /// still running gets the error from its descriptor.
+    pub(super) fn insert_crash(&self, display_path: &str, writers: &[WriterProcess]) {
+        let mut failures = self.0.lock();
+        for writer in writers {
+            let paths = failures.by_session.entry(writer.session_id).or_default();
+            paths.entry(display_path.to_owned()).or_insert(Some(writer.process_id));
+        }
+    }
+
+    fn is_empty(&self) -> bool {
+        let failures = self.0.lock();
+        let is_expired = |it: &RecentFailure| BootTime::now() - it.time >= DIRECTORY_REPORT_PERIOD;
+        failures.by_session.is_empty() && failures.recent.last().is_none_or(is_expired)
+    }
+
+    /// Returns the path of a failure that a change in `directory` of `volume` must report.
+    fn take_failure(
+        &self,
+        volume: &Name,
+        directory: &str,
+        session_id: Option<u32>,
+        started_at: BootTime,
+    ) -> Option<String> {
+        let Failures { recent, by_session } = &mut *self.0.lock();
+        let mut own_paths = HashSet::new();
+        if let Some((id, paths)) = session_id.and_then(|id| by_session.remove_entry(&id)) {
+            let (due, deferred): (BTreeMap<_, _>, BTreeMap<_, _>) =
+                paths.into_iter().partition(|(_, process_id)| process_id.is_none_or(has_ended));
+            own_paths.extend(due.into_keys());
+            by_session.extend(Some((id, deferred)).filter(|(_, paths)| !paths.is_empty()));
+        }
+        let (now, mut failed_path) = (BootTime::now(), None);
+        for failure in recent.iter_mut().filter(|it| now - it.time < DIRECTORY_REPORT_PERIOD) {
+            failure.awaits_directory_change &= !own_paths.contains(&failure.display_path);
+            let is_beside = failure.volume == *volume
+                && get_parent_path(&failure.display_path) == directory
+                && std::mem::take(&mut failure.awaits_directory_change);
+            let has_waited =
+                failure.volume == *volume && failure.was_queued && started_at <= failure.time;
+            if is_beside || has_waited {
+                failed_path = Some(failure.display_path.clone());
+            }
+        }
+        failed_path.or(own_paths.into_iter().next())
     }
 }
 
 impl FileSystem {
-    /// Follows a failed commit of `inode` at the exit of its writer, or at its release.
-    pub(super) fn record_unreported_failure(&self, inode: &Inode, session_id: Option<u32>) {
-        // A queued commit holds back the changes by itself.
-        if self.queue.list_commits(&inode.volume).is_empty() {
-            let path = self.lock_inodes().describe_path(inode.number);
-            let recipients = Recipients::Job { session_id };
-            self.unreported_failures.insert_failure(inode.volume.clone(), path, recipients);
-        }
+    /// Makes the next changes of `writers` report that the draft of `inode` has failed.
+    pub(super) fn record_unreported_failure(&self, inode: &Inode, writers: &[WriterProcess]) {
+        let path = self.lock_inodes().describe_path(inode.number);
+        self.unreported_failures.insert_failure(&inode.volume, &path, writers, false);
     }
 
     /// Follows an `fsync` of `inode` that reports its earlier failure.
     pub(super) fn remove_reported_failure(&self, inode: &Inode) {
         let path = self.lock_inodes().describe_path(inode.number);
-        self.unreported_failures.0.lock().retain(|failure| failure.display_path != path);
+        let mut failures = self.unreported_failures.0.lock();
+        failures.recent.retain(|failure| failure.display_path != path);
+        failures.by_session.retain(|_, paths| {
+            paths.remove(&path);
+            !paths.is_empty()
+        });
+    }
+
+    /// Forgets the failures of the sessions that have no process left, because Linux reuses their IDs.
+    /// This blocks.
+    pub(super) fn remove_ended_sessions(&self) {
+        let mut ended_ids =
+            Vec::from_iter(self.unreported_failures.0.lock().by_session.keys().copied());
+        ended_ids.retain(|&session_id| has_ended(session_id));
+        if ended_ids.is_empty() {
+            return;
+        }
+        let process_ids = self.processes.iter_process_ids();
+        let live_ids: HashSet<_> =
+            process_ids.filter_map(|id| self.processes.find_session_id(id)).collect();
+        let mut failures = self.unreported_failures.0.lock();
+        for session_id in ended_ids.iter().filter(|id| !live_ids.contains(id)) {
+            failures.by_session.remove(session_id);
+        }
     }
 
     /// Fails if the change of `inode_number` that `thread_id` has requested at `started_at` may be the
     /// marker of a failed commit. The inode is the directory of a changed entry, or a changed file.
-    pub(crate) fn report_earlier_failure(
+    pub(super) fn report_earlier_failure(
         &self,
         inode_number: u64,
         thread_id: u32,
         started_at: BootTime,
     ) -> Result<()> {
-        if self.unreported_failures.0.lock().is_empty() {
+        if self.unreported_failures.is_empty() {
             return Ok(());
         }
         let (inode, path) =
             (self.get_inode(inode_number)?, self.lock_inodes().describe_path(inode_number));
-        let is_directory = inode.lock_state().entry().is_directory();
-        let directory = if is_directory { &path } else { get_parent_path(&path) };
-        let (now, caller_session_id, mut result) =
-            (BootTime::now(), self.processes.find_session_id(thread_id), Ok(()));
-        self.unreported_failures.0.lock().retain_mut(|failure| {
-            let is_recent = now - failure.time < FAILURE_REPORT_PERIOD;
-            if !is_recent || failure.volume != inode.volume {
-                return is_recent;
+        let directory = if inode.is_directory() { &path } else { get_parent_path(&path) };
+        let session_id = self.processes.find_session_id(thread_id);
+        let failures = &self.unreported_failures;
+        match failures.take_failure(&inode.volume, directory, session_id, started_at) {
+            Some(failed_path) => {
+                tracing::warn!(
+                    path,
+                    failed_path,
+                    "returning EIO, because an earlier file is not saved"
+                );
+                Err(Errno::EIO)
             }
-            let is_beside = get_parent_path(&failure.display_path) == directory;
-            let has_waited = started_at <= failure.time;
-            let remaining = match failure.recipients {
-                Recipients::Job { session_id: Some(id) } | Recipients::Session(id)
-                    if caller_session_id == Some(id) =>
-                {
-                    None
-                }
-                Recipients::Job { session_id } if is_beside => session_id.map(Recipients::Session),
-                Recipients::Waiters if is_beside => Some(Recipients::RemainingWaiters),
-                Recipients::Waiters | Recipients::RemainingWaiters if has_waited => {
-                    Some(Recipients::RemainingWaiters)
-                }
-                _ => return true,
-            };
-            let failed_path = &failure.display_path;
-            tracing::warn!(
-                path,
-                failed_path,
-                "returning EIO, because an earlier file is not saved"
-            );
-            result = Err(Errno::EIO);
-            remaining.map(|recipients| failure.recipients = recipients).is_some()
-        });
-        result
+            None => Ok(()),
+        }
     }
 }
 
 fn get_parent_path(path: &str) -> &str {
     path.rsplit_once('/').unwrap_or_default().0
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn session_gets_a_failure_once_in_any_volume_after_the_period_of_its_directory() {
+        let (failures, volume) = (UnreportedFailures::default(), "v".parse().unwrap());
+        let writers = [WriterProcess { process_id: 8, session_id: 7 }];
+        failures.insert_failure(&volume, "/v/output", &writers, false);
+        failures.0.lock().recent.clear();
+        let take_failure = |session_id| {
+            failures.take_failure(&"w".parse().unwrap(), "/w", Some(session_id), BootTime::now())
+        };
+        assert_eq!([6, 7, 7].map(take_failure), [None, Some("/v/output".to_owned()), None]);
+        assert!(failures.is_empty());
+    }
 }

@@ -46,7 +46,13 @@ impl FileSystem {
             return Ok(Written { inode, write });
         }
         inode.lock_state().start_write(&mut write);
+        let _writeback_token = (origin == WriteOrigin::Writeback).then(|| self.commits.token());
         let result = self.write_draft(&inode, &write, data).await;
+        match (result, origin) {
+            (Ok(()), _) => {}
+            (Err(errno), WriteOrigin::Writeback) => self.record_failed_writeback(&inode, errno),
+            (Err(_), _) => _ = inode.lock_state().take_unreported_error(handle_id),
+        }
         if origin == WriteOrigin::Writeback {
             inode.lock_state().finish_writeback(write.range.clone(), result);
             self.check_detachment();
@@ -105,6 +111,10 @@ impl FileSystem {
         let mut can_free_spool = true;
         let (mut locked, ranges, needs_space) = loop {
             let mut locked = inode.lock_content().await;
+            if caller.is_some() {
+                self.require_running()
+                    .inspect_err(|_| inode.lock_state().record_refused_write())?;
+            }
             let ranges = locked.lock_state().plan_write(write)?;
             let Some(last_range) = ranges.last() else { return Ok(()) };
             self.check_length(last_range.end)?;
@@ -112,6 +122,9 @@ impl FileSystem {
             let ignores_limit = locked.lock_state().has_unfinished_append();
             let content = self.prepare_content(&mut locked);
             content.set_may_exceed_limit(ignores_limit);
+            if content.get_spooled_bytes() == 0 {
+                self.describe_provisionally(inode, content);
+            }
             let write_ranges = || {
                 ranges
                     .iter()

@@ -83,10 +83,16 @@ impl FileSystem {
         }
     }
 
-    /// Precedes the end of the mount, so that the drafts contain what was stored through mappings.
-    pub(crate) async fn write_back_all_pages(&self) {
-        let inodes = self.lock_inodes().list_changing_inodes();
-        let writebacks = join_all(inodes.iter().map(|inode| self.write_back_pages(inode)));
+    /// Precedes the end of the mount, so that the drafts contain what was stored through mappings. The
+    /// pages are dropped too, so a later store faults.
+    pub(super) async fn write_back_all_pages(&self) {
+        let mut inodes = self.lock_inodes().list_changing_inodes();
+        inodes.retain(|inode| inode.lock_state().may_have_dirty_pages());
+        let writebacks = join_all(inodes.iter().map(async |inode| {
+            self.write_back_pages(inode).await;
+            self.drop_pages(inode, ALL_PAGES).await;
+            self.write_back_pages(inode).await;
+        }));
         if tokio::time::timeout(self.client.timeout(), writebacks).await.is_err() {
             tracing::error!("the kernel has not written back all modified pages of mappings");
         }

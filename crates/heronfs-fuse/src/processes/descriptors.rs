@@ -45,7 +45,7 @@ fn iter_ids(directory: Option<PathBuf>) -> impl Iterator<Item = u32> {
 }
 
 /// With `hidepid`, `/proc` lacks threads that exist.
-fn has_ended(thread_id: u32) -> bool {
+pub(crate) fn has_ended(thread_id: u32) -> bool {
     let id = thread_id.try_into().ok().and_then(Pid::from_raw);
     id.is_some_and(|id| test_kill_process(id) == Err(Errno::SRCH))
 }
@@ -73,6 +73,11 @@ impl ProcessTable {
     /// Returns the ID of the youngest process or thread.
     fn find_last_process_id(self) -> Option<u32> {
         read_text(self.root?.join("loadavg"))?.split_whitespace().nth(4)?.parse().ok()
+    }
+
+    /// Returns whether the process of `opener` or a younger one has a writable descriptor of `inode_number`.
+    pub(crate) async fn has_descriptor(self, opener: Opener, inode_number: u64) -> Option<bool> {
+        self.has_duplicate(opener, opener.process_id, inode_number).await
     }
 
     /// Returns whether a writable descriptor of `inode_number` remains after a `close` by `closer_id`.

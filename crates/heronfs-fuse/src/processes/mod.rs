@@ -11,12 +11,20 @@ use std::path::{Path, PathBuf};
 
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open};
 use rustix::thread::CapabilitySet;
+use serde::{Deserialize, Serialize};
 
-pub(crate) use self::descriptors::Opener;
+pub(crate) use self::descriptors::{Opener, has_ended};
 pub(crate) use self::threads::{OwnThread, ThreadProgress};
 
 /// A longer chain of ancestors is unknown.
 const MAX_ANCESTOR_COUNT: usize = 1024;
+
+/// A process that can write to a file, and whose session must learn if those writes are not saved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct WriterProcess {
+    pub process_id: u32,
+    pub session_id: u32,
+}
 
 /// The interface to `/proc`.
 #[derive(Clone, Copy)]
@@ -75,9 +83,16 @@ impl ProcessTable {
         parse_field(&self.read_status(thread_id)?, "Tgid:", 10)?.try_into().ok()
     }
 
+    /// The result is 0 for a session whose leader is outside the daemon's PID namespace.
     pub(crate) fn find_session_id(self, thread_id: u32) -> Option<u32> {
-        let status = self.read_status(thread_id)?;
-        find_field(&status, "NSsid:")?.split_whitespace().next()?.parse().ok()
+        let id = self.root.and(i32::try_from(thread_id).ok()).filter(|&id| id != 0)?;
+        // Unlike that of rustix, this function accepts the result 0.
+        let session_id = nix::unistd::getsid(Some(nix::unistd::Pid::from_raw(id))).ok()?;
+        session_id.as_raw().try_into().ok()
+    }
+
+    pub(crate) fn describe_writer(self, process_id: u32) -> Option<WriterProcess> {
+        Some(WriterProcess { process_id, session_id: self.find_session_id(process_id)? })
     }
 
     /// Returns whether one of `signals` is known to be pending for `thread_id`, and neither blocked nor handled.
@@ -89,10 +104,10 @@ impl ProcessTable {
         signals.iter().any(|signal| pending >> (signal.as_raw() - 1) & 1 == 1)
     }
 
-    /// Returns whether `thread_id` is known to close its descriptors in its exit, and so to see no
-    /// error. It has no memory by then.
-    pub(crate) fn is_exiting(self, thread_id: u32) -> bool {
-        self.read_status(thread_id).is_some_and(|status| find_field(&status, "VmSize:").is_none())
+    /// Returns whether `thread_id` may be closing its descriptors in its exit, and so see no error. It has
+    /// no memory by then.
+    pub(crate) fn may_be_exiting(self, thread_id: u32) -> bool {
+        self.read_status(thread_id).is_none_or(|status| find_field(&status, "VmSize:").is_none())
     }
 
     /// Returns the process of `thread_id` and then its ancestors. A process that is ending may have
@@ -165,7 +180,7 @@ mod tests {
             assert_eq!(table.has_any_capability(id, CapabilitySet::all(), (0, 0)), None);
             assert_eq!(table.find_working_directory(id), None);
             assert_eq!(table.has_duplicate(table.describe_opener(id, id), id, 1).await, None);
-            assert!(!table.is_exiting(id) && table.iter_open_inodes(id).next().is_none());
+            assert!(table.may_be_exiting(id) && table.iter_open_inodes(id).next().is_none());
             assert!(!table.is_waiting_for_processor(table.measure_progress(id)));
         }
     }

@@ -9,7 +9,9 @@ use heronfs_proto::VolumeId;
 use heronfs_proto::index::{ReservationId, UnixTime};
 use serde::{Deserialize, Serialize};
 
+use super::record::BootId;
 use crate::inode_state::DraftKind;
+use crate::processes::WriterProcess;
 
 /// What the draft expects at its target.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,8 +32,22 @@ pub(crate) struct ContentLayout {
     /// The version that has the other bytes below `base_length`. The rest are zeros.
     pub base_version: VersionId,
     pub base_length: u64,
-    /// Those of the spool's blocks, by offset. A checkpoint has none, because its bytes still change.
+    /// Those of the spool's blocks, by offset. A checkpoint has them in its [`DescriptionExtension`].
     pub checksums: Option<BTreeMap<u64, u32>>,
+}
+
+/// The fields that follow a [`DraftDescription`]. Release 0.3.0 ignores them, and writes none.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct DescriptionExtension {
+    /// The name of the file in the node of its parent.
+    pub name_path: Option<RemotePath>,
+    /// The boot in which `writers` and `checkpoint_checksums` were recorded.
+    pub boot_id: Option<BootId>,
+    pub writers: Vec<WriterProcess>,
+    /// The description precedes the first write, so its length and its layout are not valid.
+    pub is_provisional: bool,
+    /// The checksums of a checkpoint, with their [epoch](super::record::Record::start_checkpoint).
+    pub checkpoint_checksums: Option<(u64, BTreeMap<u64, u32>)>,
 }
 
 /// Its encoding is part of the format that the name of a run states.
@@ -61,6 +77,14 @@ pub(crate) struct DraftDescription {
     /// The modification time, if a program has set one.
     pub modified: Option<UnixTime>,
     pub layout: ContentLayout,
+    #[serde(skip)]
+    pub extension: DescriptionExtension,
+}
+
+impl Default for ContentLayout {
+    fn default() -> Self {
+        Self { ranges: Vec::new(), base_version: VersionId(0), base_length: 0, checksums: None }
+    }
 }
 
 impl DraftDescription {
@@ -81,12 +105,8 @@ impl DraftDescription {
             mode: None,
             creation_mode: 0o644,
             modified: None,
-            layout: ContentLayout {
-                ranges: Vec::new(),
-                base_version: VersionId(0),
-                base_length: 0,
-                checksums: None,
-            },
+            layout: ContentLayout::default(),
+            extension: DescriptionExtension::default(),
         }
     }
 
@@ -95,12 +115,24 @@ impl DraftDescription {
         self.kind == DraftKind::Append && !matches!(self.expectation, Expectation::Reservation(_))
     }
 
+    /// Returns the paths that denote the file: its target, and its name if that is known.
+    pub(crate) fn iter_paths(&self) -> impl Iterator<Item = &RemotePath> {
+        let name_path = self.extension.name_path.as_ref().filter(|path| **path != self.target);
+        std::iter::once(&self.target).chain(name_path)
+    }
+
     pub(crate) fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("a description is encodable")
+        postcard::to_stdvec(&(self, &self.extension)).expect("a description is encodable")
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> io::Result<Self> {
-        postcard::from_bytes(bytes).map_err(|it| io::Error::new(io::ErrorKind::InvalidData, it))
+        let describe_error = |error| io::Error::new(io::ErrorKind::InvalidData, error);
+        let (mut description, rest) =
+            postcard::take_from_bytes::<Self>(bytes).map_err(describe_error)?;
+        if !rest.is_empty() {
+            description.extension = postcard::from_bytes(rest).map_err(describe_error)?;
+        }
+        Ok(description)
     }
 
     pub(crate) fn get_file_name(&self) -> &str {

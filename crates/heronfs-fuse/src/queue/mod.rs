@@ -11,6 +11,7 @@ mod schedule;
 #[cfg(test)]
 mod simulation;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -35,7 +36,7 @@ use self::record::{Part, SentRequest, Step};
 use self::schedule::Schedule;
 use crate::draft_content::DraftContent;
 use crate::spool::Spool;
-use crate::spool_directory::{DraftRecord, SpoolDirectory};
+use crate::spool_directory::{DraftRecord, Run, SpoolDirectory};
 
 /// An applied commit keeps its bytes until its copies are confirmed, for at most this long.
 const MAX_COPY_WAIT: Duration = Duration::from_secs(60);
@@ -59,10 +60,18 @@ pub(crate) async fn record_requests<T>(
     };
     let result = Client::record_commits(record_request, operation).await;
     // The index will forget that it has not applied the request.
-    if result.as_ref().is_err_and(|error| error.kind() == ErrorKind::Unavailable) {
+    if result.as_ref().is_err_and(|error| error.kind() != ErrorKind::OutcomeUnknown) {
         let _ = block_in_place(|| record.set_request(None));
     }
     result
+}
+
+/// Why a draft without an inode has become a recovery file.
+pub(crate) enum FailureCause {
+    /// Its commit has failed with this error.
+    Commit(Error),
+    /// Its daemon has ended, and has left no intact commit record.
+    Crash,
 }
 
 /// What a queued commit keeps of its daemon's state in the index.
@@ -141,14 +150,30 @@ impl CommitQueue {
     ///
     /// If `is_starting`, those of a running daemon with this mount point are queued too. It has been
     /// unmounted and may be about to exit, and they are attempted only once it has.
-    pub(crate) fn adopt_orphans(&self, is_starting: bool) {
+    pub(crate) fn adopt_orphans(
+        &self,
+        is_starting: bool,
+        on_failure: impl Fn(&DraftDescription, FailureCause),
+    ) {
         let own_name = self.directory.run.name;
-        let orphans = orphans::collect_orphans(&self.directory, |run| {
+        let is_selected = |run: &Run| {
             let is_predecessor = is_starting && run.name.mount_point == own_name.mount_point;
             run.name.owner == own_name.owner && (is_predecessor || run.has_ended())
-        });
-        for (description, record) in orphans {
-            if self.schedule.lock().iter_all_commits().all(|it| it.record.disk != record.disk) {
+        };
+        // The jobs of a mount point return to that path.
+        let on_recovery = |run: &Run, description: &DraftDescription| {
+            if run.name.mount_point == own_name.mount_point {
+                on_failure(description, FailureCause::Crash);
+            }
+        };
+        let identify_draft = |record: &DraftRecord| (record.disk.run.name, record.disk.number);
+        let adopted = BTreeSet::from_iter(
+            self.list_all_commits().iter().map(|it| identify_draft(&it.record)),
+        );
+        for (description, record) in
+            orphans::collect_orphans(&self.directory, is_selected, on_recovery)
+        {
+            if !adopted.contains(&identify_draft(&record)) {
                 tracing::info!(path = description.display_path, "continuing an earlier commit");
                 record.set_queued();
                 self.insert_commit(description, record, None);
@@ -205,7 +230,10 @@ impl CommitQueue {
     }
 
     /// Attempts the commits forever. `on_failure` gets each one that is given up.
-    pub(crate) async fn run_attempts(&self, on_failure: impl Fn(&DraftDescription, Error)) -> ! {
+    pub(crate) async fn run_attempts(
+        &self,
+        on_failure: impl Fn(&DraftDescription, FailureCause),
+    ) -> ! {
         let mut attempts = FuturesUnordered::new();
         loop {
             let (now, on_failure) = (BootTime::now(), &on_failure);
@@ -234,18 +262,24 @@ impl CommitQueue {
     async fn attempt_commit(
         &self,
         commit: &QueuedCommit,
-        on_failure: impl Fn(&DraftDescription, Error),
+        on_failure: impl Fn(&DraftDescription, FailureCause),
     ) -> Result<()> {
         let (record, mut content) = (&commit.record, commit.content.lock().await);
         let mut description = commit.description.clone();
-        let _lock_file =
-            match block_in_place(|| self.claim_commit(commit, &mut description, &mut content)) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                    *content = None;
-                    return block_in_place(|| record.remove()).map_err(describe_disk_error);
-                }
-                result => result.map_err(describe_disk_error)?,
-            };
+        let on_recovery = || {
+            on_failure(
+                &commit.description,
+                FailureCause::Commit(describe_disk_error(io::ErrorKind::InvalidData.into())),
+            )
+        };
+        let claim = || self.claim_commit(commit, &mut description, &mut content, on_recovery);
+        let _lock_file = match block_in_place(claim) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                *content = None;
+                return block_in_place(|| record.remove()).map_err(describe_disk_error);
+            }
+            result => result.map_err(describe_disk_error)?,
+        };
         let draft = content.as_mut().expect("it is claimed");
         match self.run_steps(commit, &description, draft).await {
             Ok(Ok(())) => {
@@ -256,12 +290,11 @@ impl CommitQueue {
                 return Err(error);
             }
             Ok(Err(error)) | Err(error) => {
-                description.may_be_applied = error.kind() == ErrorKind::OutcomeUnknown;
                 draft
                     .save_for_recovery(&description, &error.to_string())
                     .await
                     .map_err(describe_disk_error)?;
-                on_failure(&description, error);
+                on_failure(&description, FailureCause::Commit(error));
             }
         }
         block_in_place(|| record.remove()).map_err(describe_disk_error)?;
@@ -270,12 +303,13 @@ impl CommitQueue {
     }
 
     /// Excludes other processes from `commit`, and reads what they have changed. The error is
-    /// `NotFound` if one has finished or discarded it.
+    /// `NotFound` if one has finished or discarded it, or if its record is damaged, which gives a recovery file.
     fn claim_commit(
         &self,
         commit: &QueuedCommit,
         description: &mut DraftDescription,
         content: &mut Option<Box<DraftContent>>,
+        on_recovery: impl Fn(),
     ) -> io::Result<Option<std::fs::File>> {
         let (record, files) = (&commit.record, &commit.record.disk);
         if commit.guards.is_none()
@@ -287,7 +321,8 @@ impl CommitQueue {
         let has_file = commit.guards.is_none() || record.has_commit_record();
         let lock_file = has_file.then(|| files.lock_file(Part::Commit)).transpose()?;
         if commit.guards.is_none() {
-            *description = orphans::load_commit(record)?;
+            let stored = orphans::inspect_draft(&self.directory, record, true, |_| on_recovery())?;
+            *description = stored.ok_or(io::ErrorKind::NotFound)?;
             let spool = Spool::open(self.directory.clone(), record.clone(), &description.layout)?;
             *content =
                 Some(DraftContent::from_spool(self.client.clone(), spool, description).into());
@@ -377,10 +412,7 @@ impl CommitQueue {
             if !record.has_commit_record()
                 && let Some(content) = &mut *commit.content.lock().await
             {
-                let step = record.plan_step(self.client.network().identity().key_id);
-                let description =
-                    DraftDescription { may_be_applied: step != Step::Send, ..description.clone() };
-                let _ = content.save_for_recovery(&description, "the mount was stopped").await;
+                let _ = content.save_for_recovery(description, "the mount was stopped").await;
             } else {
                 let path = &description.display_path;
                 tracing::warn!(path, "a commit stays queued for the next mount");

@@ -4,6 +4,9 @@
 //! **commit record**, which is synced only when it enters the queue or has taken long, so that a normal
 //! `close` waits for no local disk. A record that was never synced can lack its last request ID after a
 //! power cut. It therefore permits a commit only in the boot that wrote it.
+//!
+//! Until the commit, the file of the commit record has no status. It has the epoch of the draft's
+//! checksums, and a provisional description, which names the file after a crash.
 
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -17,6 +20,9 @@ use serde::{Deserialize, Serialize};
 /// is overwritten in place, which needs no free space.
 pub(crate) const STATUS_BYTES: usize = 256;
 
+/// The commit record of an open draft starts with this many zeros, which are no valid frame.
+const OPEN_MARKER_BYTES: usize = 12;
+
 /// One of the files of a draft.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Part {
@@ -25,7 +31,7 @@ pub(crate) enum Part {
     Checkpoint,
     /// The next checkpoint, until it is synced.
     NewCheckpoint,
-    /// It is zeros from the first write until the commit, so that a full disk has room for it.
+    /// The writes allocate it, so that a full disk has room for it.
     Commit,
 }
 
@@ -74,8 +80,30 @@ pub(crate) enum Step {
 /// What the files of a daemon that has ended contain, with the description of the draft.
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum StoredDraft {
-    Open(Vec<u8>),
+    /// The description of an intact commit record.
     Closed(Vec<u8>),
+    /// It was open, or its commit record is damaged. No mount commits it.
+    Abandoned {
+        description: Option<Vec<u8>>,
+        /// The description lists the ranges that a recovery file must have, unless it is provisional.
+        is_current: bool,
+        may_be_applied: bool,
+    },
+}
+
+/// What the commit record has until the commit.
+#[derive(Default)]
+struct OpenState {
+    description: Vec<u8>,
+    /// It is 0 until stored bytes are overwritten. A checkpoint of an earlier epoch has outdated checksums.
+    checksum_epoch: u64,
+    is_epoch_checkpointed: bool,
+}
+
+impl OpenState {
+    fn encode_epoch(&self) -> Vec<u8> {
+        [&[0; OPEN_MARKER_BYTES], &encode_frame(&self.checksum_epoch.to_le_bytes())[..]].concat()
+    }
 }
 
 #[derive(Default)]
@@ -92,6 +120,8 @@ pub(crate) struct Record<D> {
     pub disk: D,
     boot_id: BootId,
     state: Mutex<RecordState>,
+    /// Separate from `state`, which is locked during a sync.
+    open_state: Mutex<OpenState>,
     is_queued: AtomicBool,
 }
 
@@ -127,22 +157,47 @@ fn ignore_missing_file<T: Default>(result: io::Result<T>) -> io::Result<T> {
 impl<D: Disk> Record<D> {
     /// Returns the record of a new draft, or one to [`Self::load`]. It has written nothing.
     pub(crate) fn new(disk: D, boot_id: BootId) -> Self {
-        Self { disk, boot_id, state: Mutex::default(), is_queued: false.into() }
+        let (state, open_state, is_queued) = Default::default();
+        Self { disk, boot_id, state, open_state, is_queued }
     }
 
-    /// Reads what another process has left. Returns `None` if that describes no draft.
-    pub(crate) fn load(&self) -> io::Result<Option<StoredDraft>> {
+    /// Reads what another process has left.
+    pub(crate) fn load(&self) -> io::Result<StoredDraft> {
         let commit = ignore_missing_file(self.disk.read_file(Part::Commit))?;
         let checkpoint = ignore_missing_file(self.disk.read_file(Part::Checkpoint))?;
-        let status = decode_frame(&commit).and_then(|it| postcard::from_bytes(it).ok());
+        let checkpoint = decode_frame(&checkpoint);
+        let status = decode_frame(&commit).and_then(|it| postcard::from_bytes::<Status>(it).ok());
         let description = commit.get(STATUS_BYTES..).and_then(decode_frame);
-        let status: Option<Status> = status.filter(|_| description.is_some());
-        *self.state.lock() = RecordState { status, has_checkpoint: true, ..Default::default() };
-        // Unlike a commit record that was not synced, a checkpoint describes bytes that were.
-        let is_complete = status.is_some_and(|status| self.is_complete(&status));
+        let is_open = commit.iter().take(OPEN_MARKER_BYTES).all(|&byte| byte == 0);
+        let epoch = commit.get(OPEN_MARKER_BYTES..).filter(|_| is_open).and_then(decode_frame);
+        self.open_state.lock().checksum_epoch =
+            epoch.and_then(|it| it.try_into().ok()).map_or(u64::MAX, u64::from_le_bytes);
+        *self.state.lock() = RecordState {
+            status: status.filter(|_| description.is_some()),
+            has_checkpoint: true,
+            ..Default::default()
+        };
+        if let Some((status, description)) = status.zip(description) {
+            // Unlike a commit record that was not synced, a checkpoint describes bytes that were.
+            let checkpoint = checkpoint.filter(|_| !self.is_complete(&status));
+            return Ok(StoredDraft::Closed(checkpoint.unwrap_or(description).into()));
+        }
+        let is_synced = status.is_some_and(|status| status.unsynced_in.is_none());
+        let is_unsent = status.is_some_and(|it| self.is_complete(&it) && it.request.is_none());
         let description =
-            decode_frame(&checkpoint).filter(|_| !is_complete).or(description).map(Vec::from);
-        Ok(description.map(if status.is_some() { StoredDraft::Closed } else { StoredDraft::Open }))
+            if is_open { checkpoint.or(description) } else { description.or(checkpoint) };
+        Ok(StoredDraft::Abandoned {
+            description: description.map(Vec::from),
+            is_current: !is_synced,
+            may_be_applied: !is_open && !is_unsent,
+        })
+    }
+
+    /// Follows [`Self::load`]. Returns whether the checksums of a checkpoint of `epoch`, which was
+    /// written in `boot_id`, still describe the data.
+    pub(crate) fn has_checksum_epoch(&self, epoch: u64, boot_id: Option<BootId>) -> bool {
+        self.open_state.lock().checksum_epoch <= epoch
+            && (epoch == 0 || boot_id == Some(self.boot_id))
     }
 
     fn is_complete(&self, status: &Status) -> bool {
@@ -160,6 +215,11 @@ impl<D: Disk> Record<D> {
         }
     }
 
+    /// Returns whether the index may have applied a commit of this draft.
+    pub(crate) fn may_be_applied(&self) -> bool {
+        self.state.lock().status.is_some_and(|it| it.request.is_some() || !self.is_complete(&it))
+    }
+
     /// Makes the files outlast the draft in memory, until [`Self::remove`].
     pub(crate) fn set_queued(&self) {
         self.is_queued.store(true, Ordering::Relaxed);
@@ -173,21 +233,63 @@ impl<D: Disk> Record<D> {
         self.state.lock().status.is_some()
     }
 
-    /// Syncs the bytes that were written before this call, and their `description`.
+    /// Makes the files of a failed draft outlast it, and keeps a later mount from committing them.
+    pub(crate) fn abandon(&self) {
+        self.set_queued();
+        if self.state.lock().status.take().is_some() {
+            let _ = self.disk.overwrite_start(Part::Commit, &[u8::MAX; OPEN_MARKER_BYTES]);
+            let _ = self.disk.sync_file(Part::Commit);
+        }
+    }
+
+    /// Accompanies the copy of the checksums for a checkpoint, and returns their epoch.
+    pub(crate) fn start_checkpoint(&self) -> u64 {
+        let mut open_state = self.open_state.lock();
+        open_state.is_epoch_checkpointed = true;
+        open_state.checksum_epoch
+    }
+
+    /// Precedes a change of stored bytes, which outdates the checksums of the checkpoint. Only the
+    /// end of epoch 0 is synced, so another boot trusts the checksums of no later epoch.
+    pub(crate) fn advance_checksum_epoch(&self) -> io::Result<()> {
+        let mut open_state = self.open_state.lock();
+        if !std::mem::take(&mut open_state.is_epoch_checkpointed) {
+            open_state.checksum_epoch = open_state.checksum_epoch.max(1);
+            return Ok(());
+        }
+        open_state.checksum_epoch += 1;
+        self.disk.overwrite_start(Part::Commit, &open_state.encode_epoch())?;
+        if open_state.checksum_epoch == 1 { self.disk.sync_file(Part::Commit) } else { Ok(()) }
+    }
+
+    /// Writes the next checkpoint, which has `description`, without a sync.
     pub(crate) fn write_checkpoint(&self, description: &[u8]) -> io::Result<()> {
-        ignore_missing_file(self.disk.sync_file(Part::Data))?;
         let mut state = self.state.lock();
         if state.is_removed {
             return Ok(());
         }
         state.has_checkpoint = true;
-        self.disk.write_file(Part::NewCheckpoint, &encode_frame(description))?;
-        self.disk.sync_file(Part::NewCheckpoint)?;
-        self.disk.rename_file(Part::NewCheckpoint, Part::Checkpoint)?;
-        self.disk.sync_directory()
+        self.disk.write_file(Part::NewCheckpoint, &encode_frame(description))
     }
 
-    /// Follows the unlink of an open file, whose bytes nobody expects after a crash.
+    /// Syncs that checkpoint and its bytes. It outlasts a power cut after a sync of the directory.
+    pub(crate) fn sync_checkpoint(&self) -> io::Result<()> {
+        ignore_missing_file(self.disk.sync_file(Part::Data))?;
+        if self.state.lock().has_checkpoint {
+            let result = self.disk.sync_file(Part::NewCheckpoint);
+            // A truncation or the end of the draft can have removed it meanwhile.
+            if self.state.lock().has_checkpoint {
+                result?;
+            }
+        }
+        let state = self.state.lock();
+        match state.has_checkpoint {
+            true => self.disk.rename_file(Part::NewCheckpoint, Part::Checkpoint),
+            false => Ok(()),
+        }
+    }
+
+    /// Precedes the truncation of all stored bytes.
     pub(crate) fn remove_checkpoint(&self) -> io::Result<()> {
         self.remove_checkpoint_files(&mut self.state.lock())
     }
@@ -201,9 +303,19 @@ impl<D: Disk> Record<D> {
         Ok(())
     }
 
+    /// Sets the description that [`Self::reserve_commit`] writes.
+    pub(crate) fn set_provisional_description(&self, description: Vec<u8>) {
+        self.open_state.lock().description = description;
+    }
+
     /// Allocates `length` bytes for the commit record of an open draft.
     pub(crate) fn reserve_commit(&self, length: usize) -> io::Result<()> {
-        self.disk.write_file(Part::Commit, &vec![0; length])
+        let open_state = self.open_state.lock();
+        let mut content = open_state.encode_epoch();
+        content.resize(STATUS_BYTES, 0);
+        content.extend(encode_frame(&open_state.description));
+        content.resize(length.max(content.len()), 0);
+        self.disk.write_file(Part::Commit, &content)
     }
 
     /// Precedes the commit of the draft that has `description`. After an error the commit can proceed
@@ -284,6 +396,8 @@ impl<D: Disk> Record<D> {
         if state.is_removed {
             return Ok(());
         }
+        // Data without a record would become a recovery file.
+        ignore_missing_file(self.disk.remove_file(Part::Data))?;
         // A checkpoint without its commit record would look like an open draft.
         let is_synced = state.status.is_some_and(|status| status.unsynced_in.is_none());
         let had_checkpoint = state.has_checkpoint;
@@ -296,6 +410,6 @@ impl<D: Disk> Record<D> {
             self.disk.sync_directory()?;
         }
         state.is_removed = true;
-        ignore_missing_file(self.disk.remove_file(Part::Data))
+        Ok(())
     }
 }

@@ -13,7 +13,7 @@ use crate::draft_content::DraftContent;
 use crate::inode_state::DraftKind;
 
 /// Commits `content`. Returns `None` if the draft only created or truncated a file that another client
-/// has written since.
+/// has removed or emptied since, or only created one that it has written.
 pub(crate) async fn replay_commit(
     client: &Client,
     description: &DraftDescription,
@@ -53,7 +53,11 @@ pub(crate) async fn replay_commit(
             (Expectation::NoEntry, Err(_)) => Condition::NoEntry,
             (Expectation::Reservation(_), Err(_)) if has_lost_reservation => Condition::Absent,
             (Expectation::Reservation(id), Err(_)) => Condition::Reserved(id),
-            _ if can_be_superseded => return Ok(None),
+            // As in a direct commit, a version that may keep truncated bytes is reported.
+            (Expectation::Version(_), Ok(entry)) if can_be_superseded && entry.size == 0 => {
+                return Ok(None);
+            }
+            (Expectation::NoEntry, _) | (_, Err(_)) if can_be_superseded => return Ok(None),
             (Expectation::Version(expected), Ok(entry)) => {
                 let (path, actual) = (description.display_path.clone(), Some(entry.version));
                 return Err(IndexError::VersionMismatch { path, expected, actual }.into());

@@ -200,6 +200,8 @@ impl Simulation {
     fn write_checkpoints(&mut self) -> io::Result<()> {
         for record in &self.open_drafts {
             if ignore_full_disk(record.write_checkpoint(b"open"))? {
+                record.sync_checkpoint()?;
+                record.disk.sync_directory()?;
                 self.promised.insert(record.disk.1);
             }
         }
@@ -253,6 +255,12 @@ impl Simulation {
 
     /// Returns whether the commit is finished.
     fn attempt_commit(&mut self, record: &ModelRecord) -> io::Result<bool> {
+        if let Err(error) = record.disk.read_file(Part::Data) {
+            return match error.kind() {
+                io::ErrorKind::NotFound => record.remove().map(|()| true),
+                _ => Err(error),
+            };
+        }
         record.sync_commit()?;
         loop {
             match record.plan_step(KEY_ID) {
@@ -304,15 +312,19 @@ impl Simulation {
         );
         for record in Vec::from_iter(numbers.into_iter().map(|number| self.create_record(number))) {
             match record.load()? {
-                Some(StoredDraft::Closed(bytes)) => {
+                StoredDraft::Closed(bytes) => {
                     commits.push((bytes.try_into().map_or(0, u64::from_le_bytes), record));
                 }
-                Some(StoredDraft::Open(_)) => {
+                StoredDraft::Abandoned { description, may_be_applied, .. } => {
                     let is_applied = self.world.borrow().applied.contains(&record.disk.1);
-                    assert!(!is_applied, "the applied draft {} looks open", record.disk.1);
+                    let is_open = description.as_deref() == Some(b"open") && !may_be_applied;
+                    assert!(
+                        !(is_applied && is_open),
+                        "the applied draft {} looks open",
+                        record.disk.1
+                    );
                     self.recover_draft(&record)?;
                 }
-                None => record.remove()?,
             }
         }
         commits.sort_by_key(|(sequence, _)| *sequence);

@@ -12,7 +12,7 @@ use heronfs_proto::index::{IndexError, UnixTime};
 use rangemap::RangeSet;
 
 use super::{Origin, RECOVERY_DIRECTORY_NAME, get_list_path, get_origin_path};
-use crate::draft_content::DraftContent;
+use crate::draft_content::{DraftContent, open_version};
 use crate::private_directory::list_private_directories;
 use crate::queue::description::{DraftDescription, Expectation};
 use crate::queue::orphans::collect_orphans;
@@ -83,7 +83,7 @@ impl UnsavedFile {
             }),
             Err(_) if self.is_complete => Ok(None),
             Err(error) if error.kind() == io::ErrorKind::NotFound => Err(Error::InvalidArgument(format!(
-                "only the log of the mount lists the valid ranges of {:?}; write them to {path:?}, as lines of offset and length",
+                "no file lists the valid ranges of {:?}, but the log of the mount may; write them to {path:?}, as lines of offset and length",
                 self.name
             ))),
             Err(error) => Err(describe_error(&path)(error)),
@@ -101,7 +101,7 @@ impl UnsavedFiles {
     /// Returns them, oldest first. The drafts that were open in a crash first become recovery files.
     pub fn list_files(&self) -> io::Result<Vec<UnsavedFile>> {
         let mut files = Vec::new();
-        for (description, record) in collect_orphans(&self.0, |_| true) {
+        for (description, record) in collect_orphans(&self.0, |_| true, |_, _| {}) {
             let layout = &description.layout;
             let ranges = RangeSet::from_iter(layout.ranges.iter().cloned());
             files.push(UnsavedFile {
@@ -256,6 +256,19 @@ fn inspect_recovery_file(
     })
 }
 
+/// Returns whether the index no longer has the version that supplies the unwritten bytes of `description`.
+async fn is_base_discarded(client: &Client, description: &DraftDescription) -> Result<bool> {
+    let DraftDescription { target, layout, .. } = description;
+    let ranges = RangeSet::from_iter(layout.ranges.iter().cloned());
+    if ranges.gaps(&(0..layout.base_length)).all(|gap| gap.is_empty()) {
+        return Ok(false);
+    }
+    match open_version(client, &target.volume, layout.base_version).await {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(true),
+        result => result.map(|_| false),
+    }
+}
+
 /// Returns the commit for [`UnsavedFiles::store_file`], and the ranges that it takes from `file`.
 async fn plan_commit(
     client: &Client,
@@ -304,9 +317,22 @@ async fn plan_commit(
     if let Some(current) = current.as_ref().filter(|_| is_forced) {
         description.expectation = Expectation::Version(current.version);
     }
+    let has_discarded_base = match original.filter(|_| listed_ranges.is_some()) {
+        Some(original) => is_base_discarded(client, original).await?,
+        None => false,
+    };
     let layout = &mut description.layout;
     match (&listed_ranges, original, current) {
         (None, ..) => layout.base_length = 0,
+        (Some(_), _, Some(current)) if has_discarded_base && is_forced => {
+            (layout.base_version, layout.base_length) =
+                (current.version, current.size.min(file.length));
+        }
+        (Some(_), ..) if has_discarded_base => {
+            return refuse(
+                "has only ranges of a discarded version; --force writes them over an existing file",
+            );
+        }
         (Some(_), Some(original), _) if original.target.volume == description.target.volume => {
             (layout.base_version, layout.base_length) =
                 (original.layout.base_version, original.layout.base_length.min(file.length));

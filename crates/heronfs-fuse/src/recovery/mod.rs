@@ -15,7 +15,9 @@ use rangemap::RangeSet;
 use rustix::fs::{FallocateFlags, fallocate};
 use serde::{Deserialize, Serialize};
 
-use crate::private_directory::{create_private_directory, list_private_directories};
+use crate::private_directory::{
+    FILE_MODE, create_private_directory, exempt_files_from_cleanup, list_private_directories,
+};
 use crate::queue::description::DraftDescription;
 use crate::queue::record::{Part, SentRequest, encode_frame, encode_status};
 use crate::spool_directory::DraftFiles;
@@ -34,7 +36,17 @@ pub(crate) struct RecoveryDirectory {
     used_bytes: AtomicU64,
 }
 
-/// Where a recovery file comes from. One of release 0.2.0, or one from a full disk, has none.
+/// Which bytes of a recovery file are those of its draft.
+#[derive(Clone, Copy)]
+pub(crate) enum ValidRanges<'a> {
+    All,
+    Listed(&'a RangeSet<u64>),
+    /// No record lists the written ranges.
+    Unknown,
+}
+
+/// Where a recovery file comes from. One of release 0.2.0, one from a full disk, and one whose record
+/// is damaged have none.
 ///
 /// Like a commit record, its file starts with the last request of `recovery store`.
 #[derive(Serialize, Deserialize)]
@@ -60,8 +72,13 @@ fn write_list(path: &Path, ranges: &RangeSet<u64>) -> io::Result<()> {
     write_new_file(path, String::from_iter(lines).as_bytes())
 }
 
+/// Returns the disk space that `path` occupies, in bytes.
+fn measure_file(path: &Path) -> u64 {
+    path.symlink_metadata().map_or(0, |metadata| metadata.blocks() * 512)
+}
+
 fn create_new_file(path: &Path) -> io::Result<File> {
-    File::options().write(true).create_new(true).mode(0o600).open(path)
+    File::options().write(true).create_new(true).mode(FILE_MODE).open(path)
 }
 
 /// After an error, `path` does not exist.
@@ -78,6 +95,7 @@ impl RecoveryDirectory {
             let message = format!("cannot create a recovery directory in {parent:?}: {error}");
             io::Error::new(error.kind(), message)
         })?;
+        exempt_files_from_cleanup(&path);
         let (parent, path) = (parent.to_owned(), path.into());
         let directory = Self { parent, path, spool_directory, used_bytes: 0.into() };
         directory.measure_usage();
@@ -96,7 +114,7 @@ impl RecoveryDirectory {
         }
     }
 
-    /// Returns the result of the last [`Self::measure_usage`].
+    /// Returns the result of the last [`Self::measure_usage`], and the size of the files saved since.
     pub(crate) fn get_used_bytes(&self) -> u64 {
         self.used_bytes.load(Ordering::Relaxed)
     }
@@ -104,52 +122,59 @@ impl RecoveryDirectory {
     /// Returns the disk space that the files occupy, in bytes.
     pub(crate) fn measure_usage(&self) -> u64 {
         let entries = fs::read_dir(&*self.path.lock()).into_iter().flatten();
-        let used_bytes =
-            entries.filter_map(|entry| Some(entry.ok()?.metadata().ok()?.blocks() * 512)).sum();
+        let used_bytes = entries.flatten().map(|entry| measure_file(&entry.path())).sum();
         self.used_bytes.store(used_bytes, Ordering::Relaxed);
         used_bytes
     }
 
     /// Keeps `file`, the data of `files`, durably as `TIME-NAME`, and returns that path. `valid_ranges`
     /// go to `TIME-NAME.ranges`, as one line of offset and length each. If the disk has no room for that
-    /// list, they go to the log, and the name ends in `.partial`.
+    /// list, they go to the log. The name then ends in `.partial`, as it does if they are unknown.
     pub(crate) fn save_file(
         &self,
         files: &DraftFiles,
         mut file: &File,
-        description: &DraftDescription,
+        description: Option<&DraftDescription>,
         reason: &str,
-        valid_ranges: Option<&RangeSet<u64>>,
+        valid_ranges: ValidRanges<'_>,
     ) -> io::Result<PathBuf> {
         let directory = create_private_directory(&self.parent, RECOVERY_DIRECTORY_NAME)?;
         self.path.lock().clone_from(&directory);
-        let name = description.get_file_name();
+        let name = description.map_or("unknown", DraftDescription::get_file_name);
         let name = &name[..name.floor_char_boundary(MAX_NAME_BYTES)];
         let mut path = directory.join(format!("{}-{name}", UnixTime::now().0));
-        if let Some(ranges) = valid_ranges
-            && let Err(error) = write_list(&get_list_path(&path), ranges)
-        {
-            path.add_extension("partial");
-            tracing::error!(?path, %error, ?ranges, "cannot list the valid ranges of a recovery file");
+        match valid_ranges {
+            ValidRanges::All => {}
+            ValidRanges::Listed(ranges) => {
+                if let Err(error) = write_list(&get_list_path(&path), ranges) {
+                    path.add_extension("partial");
+                    tracing::error!(?path, %error, ?ranges, "cannot list the valid ranges of a recovery file");
+                }
+            }
+            ValidRanges::Unknown => _ = path.add_extension("partial"),
         }
         // A rename needs no space. It fails if a user has emptied the spool directory.
         if fs::rename(files.get_path(Part::Data), &path).is_err() {
             io::copy(&mut file, &mut create_new_file(&path)?)?;
         }
-        let mut description = description.clone();
-        description.layout.checksums = None;
-        let cluster = files.run.name.owner.cluster;
-        let origin = Origin { cluster, reason: reason.to_owned(), description };
-        let frame = encode_frame(&postcard::to_stdvec(&origin).expect("an origin is encodable"));
-        let content = [encode_status(&None::<SentRequest>), frame].concat();
-        let result = write_new_file(&get_origin_path(&self.spool_directory, &path), &content);
+        let result = description.map_or(Ok(()), |description| {
+            let mut description = description.clone();
+            description.layout.checksums = None;
+            let cluster = files.run.name.owner.cluster;
+            let origin = Origin { cluster, reason: reason.to_owned(), description };
+            let frame =
+                encode_frame(&postcard::to_stdvec(&origin).expect("an origin is encodable"));
+            let content = [encode_status(&None::<SentRequest>), frame].concat();
+            write_new_file(&get_origin_path(&self.spool_directory, &path), &content)
+        });
         let sync_path = |path: &Path| File::open(path)?.sync_all();
         let results = [&path, &directory, &self.spool_directory].map(|path| sync_path(path));
         if let Err(error) = results.into_iter().fold(result, Result::and) {
             tracing::warn!(?path, %error, "cannot sync a recovery file or record its origin");
         }
-        self.measure_usage();
-        let (recovery_path, remote_path) = (path.display(), &origin.description.display_path);
+        let added_bytes = measure_file(&path) + measure_file(&get_list_path(&path));
+        self.used_bytes.fetch_add(added_bytes, Ordering::Relaxed);
+        let (recovery_path, remote_path) = (path.display(), description.map(|it| &it.display_path));
         tracing::error!(path = remote_path, error = %reason, %recovery_path, "cannot commit a file; its writes are kept");
         Ok(path)
     }
@@ -165,10 +190,11 @@ impl RecoveryDirectory {
     ) {
         if is_filled && file.sync_all().is_ok() {
             let _ = fs::remove_file(get_list_path(path));
+            let filled_bytes = gaps.iter().map(|gap| gap.end - gap.start).sum();
+            self.used_bytes.fetch_add(filled_bytes, Ordering::Relaxed);
         } else {
             let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
             gaps.iter().for_each(|gap| _ = fallocate(file, flags, gap.start, gap.end - gap.start));
         }
-        self.measure_usage();
     }
 }

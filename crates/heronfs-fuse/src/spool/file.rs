@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -17,16 +17,21 @@ const MIN_FREE_BYTES: u64 = 1 << 30;
 const MAX_OVERFLOW_BYTES: usize = 256 << 20;
 
 /// Its reads and writes take effect in the order of their calls.
+#[derive(Debug)]
 pub(crate) struct SpoolFile {
     file: File,
     /// The offset and the bytes of each deferred write, oldest first. They stay until it has succeeded.
     deferred: Mutex<VecDeque<(u64, Bytes)>>,
     has_overflow: AtomicBool,
+    /// Held during a sync, so that a concurrent one gets its error too.
+    sync_lock: Mutex<()>,
+    sync_error: OnceLock<Errno>,
 }
 
 impl From<File> for SpoolFile {
     fn from(file: File) -> Self {
-        Self { file, deferred: Mutex::default(), has_overflow: false.into() }
+        let (deferred, has_overflow, sync_lock, sync_error) = Default::default();
+        Self { file, deferred, has_overflow, sync_lock, sync_error }
     }
 }
 
@@ -68,6 +73,20 @@ impl SpoolFile {
             deferred.pop_front();
         }
         Ok(&self.file)
+    }
+
+    /// Makes the writes that the file has outlast a power cut. A failure is permanent, because Linux
+    /// reports a failed writeback once, and does not repeat it.
+    pub(crate) fn sync_data(&self) -> io::Result<()> {
+        let _sync_guard = self.sync_lock.lock();
+        if let Err(errno) = rustix::fs::fdatasync(&self.file) {
+            self.sync_error.get_or_init(|| errno);
+        }
+        self.sync_error.get().map_or(Ok(()), |&errno| Err(errno.into()))
+    }
+
+    pub(crate) fn has_failed_sync(&self) -> bool {
+        self.sync_error.get().is_some()
     }
 
     /// Returns the file, and gives up the writes that still fail.

@@ -2,7 +2,7 @@
 
 use heronfs_proto::consensus::AcceptedWrites;
 use heronfs_proto::enrollment::EnrollmentMutation;
-use heronfs_proto::index::{Condition, IndexRequest, Mutation, UploadRequest};
+use heronfs_proto::index::{Condition, IndexError, IndexRequest, Mutation, UploadRequest};
 
 use super::followers::{Followers, is_write_quorum};
 use crate::context::Context;
@@ -28,7 +28,7 @@ pub(super) fn describe_shortage(
 ) -> Option<&'static str> {
     (get_required_level(request) > accepted_writes).then_some(match accepted_writes {
         AcceptedWrites::None => "the disks of the index's voters are full or do not respond",
-        _ => "the disks of the index's voters are full, except for the space kept for removals",
+        _ => IndexError::FULL_DISKS_CAUSE,
     })
 }
 

@@ -98,6 +98,11 @@ pub enum IndexError {
 }
 
 impl IndexError {
+    /// The cause of a [`Self::Refused`] that lasts until a removal or an operator frees space. Clients of
+    /// other releases match this text, so it is part of the protocol.
+    pub const FULL_DISKS_CAUSE: &str =
+        "the disks of the index's voters are full, except for the space kept for removals";
+
     /// Returns why a credential with write access was refused, if that is the error.
     pub fn get_restriction(&self) -> Option<&WriteRestriction> {
         match self {
