@@ -48,6 +48,23 @@ on its finalizer, so the writer owns the compressor.
 - Its blocking methods leave their coroutine running after Ctrl-C, so an interrupted `rm` would continue in a notebook.
 - `mv("d/*", "d/")` copies each file onto itself and then removes it.
 
+## Literal paths
+
+fsspec has one argument for a name and a pattern, and Zarr, pyarrow and its own mapping pass names.
+
+| option | verdict |
+|---|---|
+| Never expand | It breaks `rm("d/*.tmp")`, and fsspec's suite requires `?` and `[` in copies. |
+| A component that exists is literal | Chosen, but not enough: the store that Zarr clears before its first write does not exist. |
+| The coroutine `_rm` never expands | Chosen. It covers Zarr 3, also through wrappers. |
+| `rm` and `mv` refuse a `[` or `?` that matches other entries | Chosen. Those characters are common in names, and rare in patterns. |
+| A subclass of the mapping that passes literal paths | `fsspec.get_mapper` constructs its own class. So for an absent name with `*`, the call looks for these libraries on the stack. |
+
+The stack is also the only way to give Zarr 2 an error that is no `OSError`, without changing the class that every other caller gets.
+Following links within a volume was rejected: a removal or a write through one would touch a path that its caller did not name.
+
+Not fixable here: `simplecache::` keeps a local file and calls `put` from its `__exit__`, also after an exception.
+
 ## The event loop
 
 Zarr needs coroutines. `pyo3-async-runtimes` completes each future from a thread that takes the GIL, which a computing thread gives up only every 5 ms, and which is unsafe during the
@@ -102,4 +119,4 @@ These were right: 169 pairs of negative and large bounds in `cat_file` and `cat_
 `..`, NUL, surrogates and glob characters in names; `rm` of a volume and of the root; a tree copied or moved into itself; `put_file` of a FIFO and of a `/proc` file;
 modes `w`, `x` and `a` with gzip, bz2 and xz; a replaced file after `pickle` and after its lease; `close` during an outage; and a revoked credential.
 
-Not changed: `readinto` of a NumPy array of objects crashes, because it overwrites pointers. An unclosed file gives no warning at exit if a daemon thread keeps it from being collected.
+Not changed: an unclosed file gives no warning at exit if a daemon thread keeps it from being collected.

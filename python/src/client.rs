@@ -2,28 +2,29 @@
 
 use std::ffi::OsString;
 use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::SystemTime;
 
-use futures::{TryStreamExt, future};
+use futures::TryStreamExt;
 use heronfs_client::{
-    Attributes, Client, Condition, Credential, Error, OpenOptions, RemotePath, RemoveMode, Result,
-    VersionId, WriteOptions, compute_download_concurrency,
+    Attributes, Client, Condition, Credential, EntryKind, Error, OpenOptions, RemotePath,
+    RemoveMode, Result, VersionId, WriteOptions, compute_download_concurrency,
 };
 use heronfs_config::{GlobalArguments, Settings, create_seed_resolver};
+use heronfs_proto::index::IndexError;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::conversion::{EntryInfo, build_exception, parse_path};
+use crate::download::{Download, StreamBudget};
 use crate::operation::Operation;
 use crate::reader::{Content, Reader};
 use crate::runtime::{ProcessLocal, block_on};
-use crate::upload::PythonUpload;
+use crate::upload::{Draft, PythonUpload};
 
 /// Directory leases save a round trip for each file, but cost the leader a session. So a job that opens
 /// only a few files has none.
@@ -66,11 +67,34 @@ fn open_local_file(path: &Path) -> Result<(File, u64)> {
     Ok((file, length))
 }
 
+/// The index reports a path through a symbolic link as absent. Returns `ELOOP` for it instead, because
+/// libraries take an absent file for data that was never written.
+async fn check_links<T>(client: &Client, path: &RemotePath, result: Result<T>) -> Result<T> {
+    let Err(error @ Error::Index(IndexError::NotFound(_) | IndexError::NotADirectory(_))) = result
+    else {
+        return result;
+    };
+    let mut path = path.clone();
+    while let Some(parent) = path.path.parent().filter(|parent| !parent.is_root()) {
+        path = path.with_path(parent);
+        match client.stat(&path).await {
+            Ok(entry) if matches!(entry.kind, EntryKind::Symlink { .. }) => {
+                return Err(Error::Index(IndexError::IsASymlink(path.to_string())));
+            }
+            Ok(_) => break,
+            Err(Error::Index(IndexError::NotFound(_))) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Err(error)
+}
+
 #[derive(Clone)]
 struct ClientState {
     client: Client,
     /// fsspec starts over a thousand transfers at once, and each needs connections.
     transfer_permits: Arc<Semaphore>,
+    stream_budget: StreamBudget,
 }
 
 /// A connection to a cluster.
@@ -98,7 +122,11 @@ impl PythonClient {
         if self.call_count.fetch_add(1, Ordering::Relaxed) == MIN_CALLS_FOR_LEASES {
             state.client.enable_directory_leases();
         }
-        Ok(Operation::new(Some(&path), call(state.clone(), path.clone())))
+        let (client, call) = (state.client.clone(), call(state.clone(), path.clone()));
+        Ok(Operation::new(Some(&path.clone()), async move {
+            let result = call.await;
+            check_links(&client, &path, result).await
+        }))
     }
 
     /// Like [`Self::build_operation`], for a call that transfers or confirms content.
@@ -133,8 +161,9 @@ impl PythonClient {
         let client =
             block_on(py, false, connect)?.map_err(|error| build_exception(&error, None))?;
         let transfer_permits = Arc::new(Semaphore::new(compute_download_concurrency()));
+        let stream_budget = StreamBudget::new();
         Ok(Self {
-            state: ProcessLocal::new(ClientState { client, transfer_permits }),
+            state: ProcessLocal::new(ClientState { client, transfer_permits, stream_budget }),
             call_count: AtomicU64::new(0),
             expiry_warning: credential.get_expiry_warning(SystemTime::now()),
         })
@@ -194,20 +223,34 @@ impl PythonClient {
         })
     }
 
-    fn start_upload(
+    fn start_download(
         &self,
         path: &str,
-        is_exclusive: bool,
-        length: Option<u64>,
+        version: Option<u64>,
+        local_path: Option<PathBuf>,
     ) -> PyResult<Operation> {
+        self.build_operation(path, |state, path| async move {
+            let permit = acquire_permit(state.transfer_permits).await;
+            let options = OpenOptions { version: version.map(VersionId), ..OpenOptions::default() };
+            let file = state.client.open(&path, options).await?;
+            let permits = [permit, state.stream_budget.reserve_stream(file.entry().size).await];
+            Download::start(file, local_path, permits).await
+        })
+    }
+
+    fn start_upload(&self, path: &str, is_exclusive: bool) -> PyResult<Operation> {
         self.build_operation(path, |ClientState { client, .. }, path| async move {
             let mut options = build_write_options(is_exclusive);
             options.attributes = client.check_destination(&path, options.condition).await?;
-            let upload = match length {
-                Some(length) => client.start_upload_with_length(&path.volume, length),
-                None => client.start_upload(&path.volume, 0),
-            };
-            Ok(PythonUpload::new(client, path, options, upload))
+            let upload = client.start_upload(&path.volume, 0);
+            Ok(PythonUpload::new(client, path, Draft::Replacement(Box::new((upload, options)))))
+        })
+    }
+
+    fn start_append(&self, path: &str) -> PyResult<Operation> {
+        self.build_operation(path, |ClientState { client, .. }, path| async move {
+            client.check_destination(&path, Condition::Always).await?;
+            Ok(PythonUpload::new(client, path, Draft::Append(Default::default())))
         })
     }
 
@@ -234,24 +277,33 @@ impl PythonClient {
         })
     }
 
-    fn append_file(&self, path: &str, local_path: PathBuf) -> PyResult<Operation> {
+    fn copy_file(
+        &self,
+        source: &str,
+        version: Option<u64>,
+        path: &str,
+        is_exclusive: bool,
+    ) -> PyResult<Operation> {
+        let (source, version) = (parse_path(source)?, version.map(VersionId));
+        let stream_budget = self.state.get_value()?.stream_budget.clone();
         self.build_transfer(path, move |client, path| async move {
-            let (file, length) = open_local_file(&local_path)?;
-            let read_range = |range: std::ops::Range<u64>| {
-                let mut bytes = vec![0; (range.end - range.start) as usize];
-                future::ready(match file.read_exact_at(&mut bytes, range.start) {
-                    Ok(()) => Ok(bytes.into()),
-                    Err(cause) => Err(Error::from_io("cannot read the appended bytes", cause)),
-                })
-            };
-            client.append(&path, length, read_range, Attributes::default()).await
-        })
-    }
-
-    fn copy_file(&self, source: &str, path: &str) -> PyResult<Operation> {
-        let source = parse_path(source)?;
-        self.build_transfer(path, move |client, path| async move {
-            client.copy(&source, None, &path, WriteOptions::default()).await
+            let mut options = build_write_options(is_exclusive);
+            if source.volume == path.volume {
+                let result = client.copy(&source, version, &path, options).await;
+                return check_links(&client, &source, result).await;
+            }
+            let result = client.open(&source, OpenOptions { version, ..Default::default() }).await;
+            let file = check_links(&client, &source, result).await?;
+            let (size, mode) = (file.entry().size, file.entry().mode);
+            let _permit = stream_budget.reserve_stream(size).await;
+            let replaced = client.check_destination(&path, options.condition).await?;
+            options.attributes.mode = replaced.mode.or(Some(mode));
+            let mut stream = file.allow_retained().read_range(0..size);
+            let mut upload = client.start_upload_with_length(&path.volume, size);
+            while let Some(bytes) = stream.next().await? {
+                upload.write(&bytes).await?;
+            }
+            client.commit(&path, upload.finish().await?, options).await
         })
     }
 
@@ -260,9 +312,12 @@ impl PythonClient {
         path: &str,
         is_exclusive: bool,
         create_parents: bool,
+        mode: Option<u32>,
     ) -> PyResult<Operation> {
         self.build_operation(path, |ClientState { client, .. }, path| async move {
-            let options = WriteOptions { create_parents, ..build_write_options(is_exclusive) };
+            let attributes = Attributes { mode, ..Attributes::default() };
+            let options =
+                WriteOptions { create_parents, attributes, ..build_write_options(is_exclusive) };
             Ok(client.create_directory(&path, options).await?.version.0)
         })
     }

@@ -27,6 +27,11 @@ pub fn build_exception(error: &Error, path: Option<&RemotePath>) -> PyErr {
     let errno = match error {
         // Zarr takes a chunk that is not found for one that was never written.
         Error::Index(IndexError::NoSuchBlob(_)) => libc::EIO,
+        Error::Io { cause, .. } => match cause.raw_os_error() {
+            // Libraries take these numbers for a remote path that does not exist.
+            None | Some(libc::ENOENT | libc::ENOTDIR | libc::EISDIR) => error.errno(),
+            Some(errno) => errno,
+        },
         _ => error.errno(),
     };
     let arguments = (errno, error.to_string(), path.map(format_path));
@@ -58,9 +63,12 @@ impl<'py> IntoPyObject<'py> for EntryInfo {
             EntryKind::Directory => pyo3::intern!(py, "directory"),
             EntryKind::Symlink { target } => {
                 info.set_item(pyo3::intern!(py, "destination"), target)?;
-                pyo3::intern!(py, "link")
+                // pyarrow omits an entry of any other type from a dataset. This one fails at its open.
+                pyo3::intern!(py, "file")
             }
         };
+        let is_link = matches!(entry.kind, EntryKind::Symlink { .. });
+        info.set_item(pyo3::intern!(py, "islink"), is_link)?;
         info.set_item(pyo3::intern!(py, "type"), type_name)?;
         info.set_item(pyo3::intern!(py, "size"), entry.size)?;
         info.set_item(pyo3::intern!(py, "version"), entry.version.0)?;

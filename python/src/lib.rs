@@ -6,6 +6,7 @@
 mod buffers;
 mod client;
 mod conversion;
+mod download;
 mod operation;
 mod reader;
 mod runtime;
@@ -15,6 +16,8 @@ mod upload;
 mod native {
     #[pymodule_export]
     use crate::client::PythonClient;
+    #[pymodule_export]
+    use crate::download::Download;
     #[pymodule_export]
     use crate::operation::{CompletionQueue, Operation, Task};
     #[pymodule_export]

@@ -1,11 +1,13 @@
 //! A call of the client that Python can block on, or await in any event loop.
 
+use std::future::poll_fn;
 use std::io::{Read, Write};
 use std::mem;
 use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::net::UnixStream;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
+use std::task::Poll;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -64,24 +66,37 @@ impl Operation {
 
     fn start(&self, queue: &CompletionQueue, token: u64) -> PyResult<Task> {
         let (future, queue) = (self.take_future()?, queue.0.get_value()?.clone());
-        let task = RUNTIME.spawn(async move {
-            let outcome = AssertUnwindSafe(future).catch_unwind().await.unwrap_or_else(|_| {
+        let future = AssertUnwindSafe(future).catch_unwind().map(|result| {
+            result.unwrap_or_else(|_| {
                 Box::new(|_| Err(PyRuntimeError::new_err("heronfs panicked; see standard error")))
-            });
-            queue.push_outcome(token, outcome);
+            })
         });
-        Ok(Task(ProcessLocal::new(AbortOnDropHandle::new(task))))
+        let future = Arc::new(Mutex::new(Some(future.boxed())));
+        let shared = future.clone();
+        let task = RUNTIME.spawn(async move {
+            let outcome = poll_fn(|context| {
+                shared.lock().as_mut().map_or(Poll::Pending, |future| future.poll_unpin(context))
+            });
+            queue.push_outcome(token, outcome.await);
+        });
+        Ok(Task(ProcessLocal::new((future, AbortOnDropHandle::new(task)))))
     }
 }
 
+type SharedFuture = Arc<Mutex<Option<BoxFuture<'static, Outcome>>>>;
+
 /// A started [`Operation`].
 #[pyclass(frozen, module = "heronfs._native")]
-pub struct Task(ProcessLocal<AbortOnDropHandle<()>>);
+pub struct Task(ProcessLocal<(SharedFuture, AbortOnDropHandle<()>)>);
 
 #[pymethods]
 impl Task {
+    /// The future is dropped before this returns, which `abort` alone does not ensure. Only that drop
+    /// makes the client settle a commit that was sent, before it sends a later one.
     fn cancel(&self) {
-        if let Ok(task) = self.0.get_value() {
+        if let Ok((future, task)) = self.0.get_value() {
+            let _context = RUNTIME.enter();
+            *future.lock() = None;
             task.abort();
         }
     }

@@ -73,6 +73,22 @@ def test_readinto_fills_an_array_and_refuses_a_read_only_buffer(fs, large_path):
     assert array.tobytes() == CONTENT[: array.nbytes]
 
 
+@pytest.mark.parametrize("dtype", [object, [("number", "i8"), ("object", object)]])
+def test_readinto_refuses_an_array_of_objects(fs, path, dtype):
+    fs.pipe_file(path, b"")
+    with fs.open(path) as file:
+        assert file.readinto(numpy.zeros(2, [("Offset", "i8")])) == 0
+        with pytest.raises(TypeError, match="objects"):
+            file.readinto(numpy.zeros(2, dtype))
+
+
+def test_pickled_text_file_continues_at_its_position(fs, path):
+    fs.pipe_file(path, "é\nsecond\n".encode("utf-16"))
+    with fs.open(path, "r", encoding="utf-16") as file:
+        assert file.readline() == "é\n"
+        assert pickle.loads(pickle.dumps(file)).read() == file.read() == "second\n"
+
+
 def test_ranges_follow_the_rules_of_a_slice(fs, large_path):
     size = len(CONTENT)
     starts = [None, 0, 70_000, -100, -2 * size, size, size + 1]

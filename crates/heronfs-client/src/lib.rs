@@ -62,6 +62,7 @@ mod encryption;
 mod error;
 mod free_space;
 mod leases;
+pub mod local_output;
 mod lock;
 mod namespace;
 mod progress;
@@ -103,5 +104,5 @@ pub use sequence::Splice;
 pub use snapshots::{Difference, RestorationSummary};
 pub use write::{
     BackingFile, DirectoryReservation, NameReservation, PERMISSION_BITS, PutItem, PutSource,
-    StoredContent, TreePath, Upload, hash_file, read_attributes,
+    SpooledContent, StoredContent, TreePath, Upload, hash_file, read_attributes,
 };

@@ -6,7 +6,7 @@ _T_co = TypeVar("_T_co", covariant=True)
 # Long content needs a second operation, whose destination is allocated with the GIL.
 _Content: TypeAlias = bytes | Operation[bytes]
 
-__all__ = ["Client", "CompletionQueue", "Operation", "Reader", "Task", "Upload"]
+__all__ = ["Client", "CompletionQueue", "Download", "Operation", "Reader", "Task", "Upload"]
 
 @final
 class Operation(Generic[_T_co]):
@@ -19,7 +19,8 @@ class Operation(Generic[_T_co]):
 
 @final
 class Task:
-    def cancel(self) -> None: ...
+    def cancel(self) -> None:
+        """Stop it. No write of it is applied after a write that follows this call."""
 
 @final
 class CompletionQueue:
@@ -49,6 +50,17 @@ class Upload:
     def commit(self) -> Operation[int]: ...
 
 @final
+class Download:
+    """One version of a file on its way to a local path, or to the caller."""
+
+    @property
+    def size(self) -> int: ...
+    def transfer_batch(self) -> Operation[int | bytes]:
+        """Return the next bytes, or their number if they went to the local path. 0 is the end."""
+    def close(self) -> None:
+        """Release the permits, and discard the local file unless the end was reached."""
+
+@final
 class Client:
     def __new__(cls, arguments: list[str]) -> Self:
         """`arguments` are common options of the command, such as `--timeout=1h`."""
@@ -62,15 +74,18 @@ class Client:
     def read_file(
         self, path: str, start: int, end: int | None, version: int | None
     ) -> Operation[_Content]: ...
-    def start_upload(
-        self, path: str, is_exclusive: bool, length: int | None
-    ) -> Operation[Upload]: ...
+    def start_download(
+        self, path: str, version: int | None, local_path: str | None
+    ) -> Operation[Download]: ...
+    def start_upload(self, path: str, is_exclusive: bool) -> Operation[Upload]: ...
+    def start_append(self, path: str) -> Operation[Upload]: ...
     def put_bytes(self, path: str, data: bytes, is_exclusive: bool) -> Operation[int]: ...
     def put_file(self, path: str, local_path: str, is_exclusive: bool) -> Operation[int]: ...
-    def append_file(self, path: str, local_path: str) -> Operation[int]: ...
-    def copy_file(self, source: str, path: str) -> Operation[int]: ...
+    def copy_file(
+        self, source: str, version: int | None, path: str, is_exclusive: bool
+    ) -> Operation[int]: ...
     def create_directory(
-        self, path: str, is_exclusive: bool, create_parents: bool
+        self, path: str, is_exclusive: bool, create_parents: bool, mode: int | None
     ) -> Operation[int]: ...
     def rename_entry(self, path: str, destination: str) -> Operation[int]: ...
     def remove_entry(

@@ -6,14 +6,15 @@ import errno
 import io
 import operator
 import os
+import re
 import sys
-import tempfile
 import threading
 import warnings
 from contextlib import suppress
-from typing import TYPE_CHECKING, Any, NoReturn
+from typing import TYPE_CHECKING, Any, NoReturn, cast
 
 from heronfs import _process
+from heronfs._callers import find_active_handlers, identify_call_site
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer, WriteableBuffer
@@ -125,6 +126,9 @@ class FileReader(io.BufferedIOBase):
     def readinto(self, buffer: WriteableBuffer, /) -> int:
         reader = self._get_reader()
         with self._lock, memoryview(buffer) as view:
+            # The names of the fields of a structure are between colons.
+            if "O" in re.sub(":[^:]*:", "", view.format):
+                raise TypeError(f"cannot read into Python objects, in the format {view.format!r}")
             length = reader.read_into(self._position, view.cast("B")) if view.nbytes else 0
             self._position += length
             return length
@@ -145,18 +149,32 @@ class FileReader(io.BufferedIOBase):
         super().close()
 
 
+class TextReader(io.TextIOWrapper):
+    """A `FileReader` in text mode, which `pickle` can copy at its position."""
+
+    def __init__(self, file: FileReader, options: dict[str, Any], position: int = 0) -> None:
+        super().__init__(file, **options)  # type: ignore[arg-type]
+        self._options = options | {"encoding": self.encoding}
+        self.seek(position)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return type(self), (self.buffer, self._options, self.tell())
+
+    def __reduce_ex__(self, _protocol: object) -> tuple[Any, ...]:
+        return self.__reduce__()
+
+
 class Draft(io.RawIOBase):
     """Content that is visible only after `commit`. A compressor may close it without an effect."""
 
     def __init__(self, client: Client, path: str, mode: str) -> None:
-        self._client, self._path = client, path
         self._position = 0
-        self._upload = client.start_upload(path, mode == "xb", None).wait()
-        # An append is repeated if another writer commits first, so its bytes must be kept.
-        self._spool = tempfile.TemporaryFile(buffering=0) if mode == "ab" else None  # noqa: SIM115
-        if self._spool:
+        if mode == "ab":
+            self._upload = client.start_append(path).wait()
             with suppress(FileNotFoundError):
                 self._position = client.get_info(path, None).wait()["size"]
+        else:
+            self._upload = client.start_upload(path, mode == "xb").wait()
 
     def writable(self) -> bool:
         return True
@@ -166,11 +184,7 @@ class Draft(io.RawIOBase):
 
     def write(self, data: ReadableBuffer, /) -> int:
         view = memoryview(data)
-        if self._spool:
-            remainder = view.cast("B")
-            while remainder:
-                remainder = remainder[self._spool.write(remainder) :]
-        elif isinstance(data, bytes):
+        if isinstance(data, bytes):
             self._upload.write(data).wait()
         else:
             for offset in range(0, view.nbytes, COPY_BYTES):
@@ -179,29 +193,20 @@ class Draft(io.RawIOBase):
         return view.nbytes
 
     def commit(self) -> int:
-        if self._spool is None:
-            return self._upload.commit().wait()
-        spool_path = f"/proc/self/fd/{self._spool.fileno()}"
-        with suppress(FileNotFoundError):
-            return self._client.append_file(self._path, spool_path).wait()
-        with suppress(FileExistsError):
-            return self._client.put_file(self._path, spool_path, True).wait()
-        return self._client.append_file(self._path, spool_path).wait()
+        return self._upload.commit().wait()
 
     def release_resources(self) -> None:
         del self._upload
-        if self._spool:
-            self._spool.close()
 
 
 class FileWriter(io.BufferedIOBase):
     """A new version of a file, which appears whole at `close`, or not at all.
 
-    `version` is its number, once it is acknowledged.
+    `version` is its number, once it is acknowledged. A file that has failed or was discarded is
+    never `closed`, so that a wrapper passes each `close` on, and each one raises.
     """
 
     _draft: Draft | None = None
-    _is_closed = True
 
     def __init__(
         self, fs: HeronFileSystem, path: str, mode: str, autocommit: bool, compressor: Any = None
@@ -210,12 +215,20 @@ class FileWriter(io.BufferedIOBase):
         self.fs, self.path, self.mode, self.autocommit = fs, path, mode, autocommit
         self.version: int | None = None
         self._process, self._lock = _process.current, threading.RLock()
-        self._exception_at_open = sys.exception()
-        self._has_failed = False
-        self._is_commit_unacknowledged = False
+        # A file may be written and closed within the handler of an earlier exception.
+        self._earlier_exception = sys.exception()
+        self._earlier_handlers = (
+            set() if self._earlier_exception is None else find_active_handlers()
+        )
+        self._is_closed = False
+        # The error number and the cause that every later call reports.
+        self._failure: tuple[int, str] | None = None
+        # The instruction during which the finalizer of a wrapper calls `write` and `close`.
+        self._finalizer_site: object = None
         draft = Draft(fs.get_client(), path, mode)
         self._stream = compressor(draft, mode="w") if compressor else draft
-        self._draft, self._is_closed = draft, False
+        self._position = 0 if compressor else draft.tell()
+        self._draft = draft
 
     def __repr__(self) -> str:
         return f"<heronfs.FileWriter {self.path!r}>"
@@ -230,36 +243,52 @@ class FileWriter(io.BufferedIOBase):
     def writable(self) -> bool:
         return True
 
+    def seekable(self) -> bool:
+        """Only then does `TextIOWrapper` call `tell`, to place a byte order mark. `seek` fails."""
+        return True
+
     def tell(self) -> int:
-        return int(self._stream.tell())
+        return self._position
 
     def _check_process(self) -> None:
         if self._process is not _process.current:
             raise OSError(errno.EBADF, "the file was opened before a fork", self.path)
 
     def _check_intact(self) -> None:
-        if self._has_failed:
-            cause = "an earlier write failed or was interrupted, so nothing was stored"
-            raise OSError(errno.EIO, cause, self.path)
+        if self._failure:
+            raise OSError(*self._failure, self.path)
 
     def write(self, data: ReadableBuffer, /) -> int:
         view = memoryview(data)
         if not view.c_contiguous:
             raise BufferError("the buffer is not contiguous")
+        if self._finalizer_site and self._finalizer_site == identify_call_site():
+            return view.nbytes
         self._check_process()
         with self._lock:
+            self._check_intact()
             if self._is_closed:
                 raise ValueError(f"{self.path} is closed")
-            if not view.nbytes:
-                return 0
-            self._check_intact()
-            self._has_failed = True
-            self._stream.write(data)
-            self._has_failed = False
+            if view.nbytes:
+                cause = "an earlier write failed or was interrupted, so nothing was stored"
+                self._failure = errno.EIO, cause
+                self._stream.write(data)
+                self._position += view.nbytes
+                # The collector can discard the file during the write.
+                if self._draft is not None:
+                    self._failure = None
             return view.nbytes
 
     def flush(self) -> None:
         """Do nothing: only `close` stores the file."""
+
+    def _find_new_exception(self) -> BaseException | None:
+        """Return the exception that is being handled, if it was raised after the open."""
+        exception = sys.exception()
+        is_earlier = exception is not None and exception is self._earlier_exception
+        return (
+            None if is_earlier and find_active_handlers() <= self._earlier_handlers else exception
+        )
 
     def close(self) -> None:
         """Store the file. A return is the acknowledgement, except in a transaction.
@@ -267,66 +296,68 @@ class FileWriter(io.BufferedIOBase):
         The wrappers of fsspec, pandas and `io` also call this when their `with` block fails. So if
         an exception is being handled, the file is discarded and that exception is raised again.
         """
-        exception = sys.exception()
-        if self._is_closed:
-            # Without an exception, this is a retry, whose return would be an acknowledgement.
-            if self._is_commit_unacknowledged and exception is None:
-                raise OSError(errno.EBADF, "an earlier close has not succeeded", self.path)
-            return
-        if exception is not None and exception is not self._exception_at_open:
-            self._discard_after_exception(exception)
-            exception.add_note(f"heronfs has discarded the unfinished file {self.path}")
+        if self._finalizer_site and self._finalizer_site == identify_call_site():
+            self._finalizer_site = None
+        elif not self._is_closed and (exception := self._find_new_exception()) is not None:
+            if self._draft is not None:
+                exception.add_note(f"heronfs has discarded the unfinished file {self.path}")
+            self.__exit__(None, exception, None)
             raise exception
-        self._check_process()
-        self._is_closed = True
-        if self.autocommit:
-            self.commit()
+        else:
+            self._finish_file(self.autocommit)
 
     def commit(self) -> None:
         """Close and store the file, also while an exception is being handled."""
+        self._finish_file(should_commit=True)
+
+    def _finish_file(self, should_commit: bool) -> None:
+        if self.version is not None:
+            return
         self._check_process()
         with self._lock:
             if self.version is not None:
                 return
-            if self._draft is None:
-                raise OSError(errno.ECANCELED, "the file was discarded", self.path)
             try:
-                self._is_commit_unacknowledged = True
                 self._check_intact()
+                assert self._draft is not None
+                self._failure = errno.EBADF, "an earlier close has not succeeded"
                 self._stream.close()
-                self.version = self._draft.commit()
-                self._is_commit_unacknowledged = False
+                self.version = self._draft.commit() if should_commit else None
+                self._is_closed, self._failure = True, None
             finally:
-                self.discard()
+                if should_commit or self._failure:
+                    self.discard()
 
     def discard(self) -> None:
-        """Close the file without storing it."""
-        draft, self._draft, self._is_closed = self._draft, None, True
-        self._exception_at_open = None
+        """Release the content. Unless it is stored, each later `close` raises an `OSError`."""
+        draft, self._draft, self._earlier_exception = self._draft, None, None
+        if self.version is None:
+            self._is_closed = False
+            self._failure = self._failure or (errno.ECANCELED, "the file was discarded")
         if draft is not None:
             # A compressor would otherwise write its trailer when it is collected.
             draft.release_resources()
             with suppress(Exception):
                 self._stream.close()
 
-    def _discard_after_exception(self, exception: BaseException) -> None:
-        """Discard the file, and raise an error if `exception` would hide that from the caller."""
-        is_own_open_file = not self._is_closed and self._process is _process.current
-        self.discard()
-        if is_own_open_file and signals_success(exception):
-            cause = f"{type(exception).__name__} was raised before close, so nothing was stored"
-            raise OSError(errno.ECANCELED, cause, self.path) from exception
-
     def __exit__(self, _type: object, exception: BaseException | None, _traceback: object) -> None:
-        if exception is not None:
-            self._discard_after_exception(exception)
-        elif not self._is_closed:
+        if exception is None:
             # The block has succeeded, whatever its callers are handling.
-            self._exception_at_open = sys.exception()
-            self.close()
+            self._finish_file(self.autocommit)
+        elif not self._is_closed:
+            self.discard()
+            if self._process is _process.current and signals_success(exception):
+                cause = f"{type(exception).__name__} was raised before the file was stored"
+                raise OSError(errno.ECANCELED, cause, self.path) from exception
 
     def _dealloc_warn(self, source: object) -> None:
-        """The wrappers of `io` call this before `close`, when they are collected while open."""
+        """A wrapper of `io` that is collected while open calls this, `write` and `close`."""
+        cause = "a wrapper of the file was collected without close or detach, so nothing was stored"
+        self._failure = self._failure or (errno.ECANCELED, cause)
+        self._finalizer_site = identify_call_site()
+        self.__del__()
+
+    def __del__(self) -> None:
         if self._draft is None:
             return
         self.discard()
@@ -334,5 +365,11 @@ class FileWriter(io.BufferedIOBase):
             message = f"{self.path} was never closed, so it was not stored"
             warnings.warn(message, RuntimeWarning, stacklevel=2)
 
-    def __del__(self) -> None:
-        self._dealloc_warn(self)
+
+class TextWriter(io.TextIOWrapper):
+    """A `FileWriter` in text mode, which learns from `__exit__` whether its block has failed."""
+
+    def __exit__(self, _type: object, exception: BaseException | None, _traceback: object) -> None:
+        if exception is None and not self.closed:
+            self.flush()
+        cast(FileWriter, self.buffer).__exit__(_type, exception, _traceback)

@@ -5,38 +5,41 @@ from __future__ import annotations
 import asyncio
 import errno
 import inspect
+import io
 import os
-import secrets
-import shutil
-from collections.abc import AsyncIterator, Iterable, Sequence
-from contextlib import suppress
+import stat
+from collections.abc import Iterable, Sequence
+from contextlib import closing
 from datetime import UTC, datetime
-from glob import has_magic
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, Literal
 
-from fsspec.asyn import AsyncFileSystem, _run_coros_in_chunks, get_loop
+from fsspec.asyn import AsyncFileSystem, get_loop
 from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.compression import compr
 from fsspec.core import get_compression
 from fsspec.spec import AbstractFileSystem
-from fsspec.transaction import Transaction
 from fsspec.utils import isfilelike, stringify_path
 
 from heronfs import _process
-from heronfs._event_loop import build_blocking_method, read_content, run_operation
-from heronfs.files import FileReader, FileWriter
+from heronfs._bulk import BulkFileSystem, check_keywords
+from heronfs._event_loop import (
+    build_blocking_method,
+    read_content,
+    run_operation,
+)
+from heronfs._paths import (
+    ABSENCE_ERRORS,
+    RemoteTree,
+)
+from heronfs._transaction import HeronTransaction, TransactionSlot
+from heronfs.files import FileReader, FileWriter, TextReader, TextWriter
 
 if TYPE_CHECKING:
-    from heronfs._native import Client, Reader
+    from heronfs._native import Client
 
 Info = dict[str, Any]
 Path = str | os.PathLike[str]
 
-COPY_BYTES = 4 << 20
-# The number of paths that one call reads or removes concurrently.
-MAX_CONCURRENT_PATHS = 128
-# Only these mean that a path does not exist. fsspec takes any `OSError` for that, an outage too.
-ABSENCE_ERRORS = (FileNotFoundError, NotADirectoryError)
 # The coroutines that have a blocking twin, such as `_ls` for `ls`.
 ASYNC_METHOD_NAMES = [
     name
@@ -46,11 +49,7 @@ ASYNC_METHOD_NAMES = [
 
 
 def describe_directory(path: str) -> Info:
-    return {"name": path, "type": "directory", "size": 0}
-
-
-def get_volume(path: str) -> str:
-    return path.partition("/")[0]
+    return {"name": path, "type": "directory", "size": 0, "islink": False}
 
 
 def raise_unless_absent(error: OSError) -> None:
@@ -65,25 +64,16 @@ def parse_write_mode(mode: str) -> bool:
     return mode == "create"
 
 
-async def iterate_content(reader: Reader) -> AsyncIterator[bytes]:
-    """Yield a whole version. As one read, it continues if the file is replaced meanwhile."""
-    reader, offset = reader.allow_retained(), 0
-    while data := await run_operation(reader.read(offset, COPY_BYTES)):
-        offset += len(data)
-        yield data
+def write_completely(file: Any, data: bytes) -> None:
+    """A raw file can take only a part of `data`."""
+    while data:
+        length = file.write(data)
+        if length is None and isinstance(file, io.RawIOBase):
+            raise BlockingIOError(errno.EAGAIN, "the destination is a full non-blocking file")
+        data = data[length:] if isinstance(file, io.RawIOBase) else b""
 
 
-class HeronTransaction(Transaction):
-    def complete(self, commit: bool = True) -> None:
-        """Store no file if one is still open, because a wrapper can have buffered its end."""
-        open_paths = [file.path for file in self.files if commit and not file.closed]
-        super().complete(commit and not open_paths)
-        if open_paths:
-            cause = "the file is open at the end of its transaction, so nothing was stored"
-            raise OSError(errno.ECANCELED, cause, open_paths[0])
-
-
-class HeronFileSystem(AsyncFileSystem):
+class HeronFileSystem(BulkFileSystem):
     """The protocol `heronfs://VOLUME/path`. It caches no listing and no size.
 
     The parameters are the common options of the `heronfs` command. One that is `None` is taken
@@ -118,6 +108,7 @@ class HeronFileSystem(AsyncFileSystem):
         # As an asynchronous instance, it starts no thread for an event loop.
         super().__init__(asynchronous=True, batch_size=batch_size, use_listings_cache=False)
         self.asynchronous = asynchronous
+        self._tree, self._transaction_slot = RemoteTree(self), TransactionSlot()
         options = {
             "config": config and os.fspath(config),
             "credential": credential and os.fspath(credential),
@@ -132,7 +123,7 @@ class HeronFileSystem(AsyncFileSystem):
         }
         self._arguments = tuple(f"--{key}={it}" for key, it in options.items() if it is not None)
         for name in ASYNC_METHOD_NAMES:
-            if name[1:] not in vars(HeronFileSystem):
+            if name[1:] not in vars(BulkFileSystem):
                 setattr(self, name[1:], build_blocking_method(getattr(self, name)))
 
     @property
@@ -143,6 +134,17 @@ class HeronFileSystem(AsyncFileSystem):
     def get_client(self) -> Client:
         return _process.current.get_client(self._arguments)
 
+    @property
+    def transaction(self) -> HeronTransaction:
+        return self._transaction_slot.get_transaction(self)
+
+    def start_transaction(self) -> HeronTransaction:
+        self.transaction.start()
+        return self.transaction
+
+    def end_transaction(self) -> None:
+        self.transaction.complete()
+
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:
         if isinstance(path, list):
@@ -150,25 +152,29 @@ class HeronFileSystem(AsyncFileSystem):
         return "/".join(filter(None, super()._strip_protocol(path).split("/")))
 
     async def _info(self, path: Path, version: int | None = None, **options: Any) -> Info:
+        check_keywords(options)
         path = self._strip_protocol(path)
         if not path:
             return describe_directory(path)
         return await run_operation(self.get_client().get_info(path, version))
 
-    async def _find_type(self, path: Path) -> str | None:
+    async def _exists(self, path: Path, version: int | None = None, **options: Any) -> bool:
         try:
-            return str((await self._info(path))["type"])
-        except ABSENCE_ERRORS:
-            return None
+            await self._info(path, version, **options)
+        except OSError as error:
+            if not isinstance(error, ABSENCE_ERRORS) and error.errno != errno.ESTALE:
+                raise
+            return False
+        return True
 
-    async def _exists(self, path: Path, **options: Any) -> bool:
-        return await self._find_type(path) is not None
+    def lexists(self, path: Path, **options: Any) -> bool:
+        return bool(self.exists(path, **options))
 
     async def _isfile(self, path: Path) -> bool:
-        return await self._find_type(path) == "file"
+        return stat.S_ISREG(await self._tree.find_mode(path) or 0)
 
     async def _isdir(self, path: Path) -> bool:
-        return await self._find_type(path) == "directory"
+        return stat.S_ISDIR(await self._tree.find_mode(path) or 0)
 
     def modified(self, path: Path) -> datetime:
         return datetime.fromtimestamp(self.info(path)["mtime"], UTC)
@@ -184,9 +190,13 @@ class HeronFileSystem(AsyncFileSystem):
         try:
             return await run_operation(self.get_client().list_directory(path, is_recursive))
         except NotADirectoryError:
-            return [await self._info(path)]
+            info = await self._info(path)
+        if info["islink"]:
+            raise OSError(errno.ELOOP, "cannot list a symbolic link", path)
+        return [info]
 
     async def _ls(self, path: Path, detail: bool = True, **options: Any) -> list[Any]:
+        check_keywords(options)
         entries = await self._list_entries(self._strip_protocol(path), is_recursive=False)
         return entries if detail else [entry["name"] for entry in entries]
 
@@ -204,6 +214,7 @@ class HeronFileSystem(AsyncFileSystem):
         detail: bool = False,
         **options: Any,
     ) -> Any:
+        check_keywords(options)
         path = self._strip_protocol(path)
         if maxdepth is not None or not path:
             return await super()._find(path, maxdepth, withdirs, detail=detail)
@@ -230,6 +241,7 @@ class HeronFileSystem(AsyncFileSystem):
         version: int | None = None,
         **options: Any,
     ) -> bytes:
+        check_keywords(options)
         client, path = self.get_client(), self._strip_protocol(path)
         if min(start or 0, end or 0) >= 0:
             return await read_content(client.read_file(path, start or 0, end, version))
@@ -244,9 +256,11 @@ class HeronFileSystem(AsyncFileSystem):
         max_gap: int | None = None,
         batch_size: int | None = None,
         on_error: str = "return",
+        version: int | None = None,
         **options: Any,
     ) -> list[Any]:
         """Read all ranges concurrently. Those of one path are from one version."""
+        check_keywords(options)
         if not isinstance(paths, list):
             raise TypeError(f"paths is a {type(paths).__name__}, expected a list")
         starts, ends = (
@@ -255,24 +269,21 @@ class HeronFileSystem(AsyncFileSystem):
         ranges: dict[str, list[tuple[int, int | None, int | None]]] = {}
         for index, (path, start, end) in enumerate(zip(paths, starts, ends, strict=True)):
             ranges.setdefault(self._strip_protocol(path), []).append((index, start, end))
-        client, remaining_paths = self.get_client(), iter(ranges)
+        client = self.get_client()
         results: list[Any] = [None] * len(paths)
 
         async def read_ranges(path: str) -> list[Any]:
             try:
-                reader = (await run_operation(client.open_file(path, None))).allow_retained()
+                reader = (await run_operation(client.open_file(path, version))).allow_retained()
             except OSError as error:
                 return [error] * len(ranges[path])
             reads = (read_content(reader.fetch_range(*bounds)) for _, *bounds in ranges[path])
             return await asyncio.gather(*reads, return_exceptions=True)
 
-        async def read_remaining_paths() -> None:
-            for path in remaining_paths:
-                for (index, *_), result in zip(ranges[path], await read_ranges(path), strict=True):
-                    results[index] = result
-
-        task_count = min(len(ranges), MAX_CONCURRENT_PATHS)
-        await asyncio.gather(*(read_remaining_paths() for _ in range(task_count)))
+        results_by_path = await self._map_concurrently(read_ranges, list(ranges), batch_size)
+        for path_ranges, path_results in zip(ranges.values(), results_by_path, strict=True):
+            for (index, *_), result in zip(path_ranges, path_results, strict=True):
+                results[index] = result
         for result in results:
             if on_error != "return" and isinstance(result, BaseException):
                 raise result
@@ -281,6 +292,7 @@ class HeronFileSystem(AsyncFileSystem):
     async def _pipe_file(
         self, path: Path, value: Any, mode: str = "overwrite", **options: Any
     ) -> None:
+        check_keywords(options)
         data = value if isinstance(value, bytes) else memoryview(value).tobytes()
         path = self._strip_protocol(path)
         await run_operation(self.get_client().put_bytes(path, data, parse_write_mode(mode)))
@@ -293,6 +305,7 @@ class HeronFileSystem(AsyncFileSystem):
         mode: str = "overwrite",
         **options: Any,
     ) -> None:
+        check_keywords(options)
         if os.path.isdir(lpath):
             return await self._makedirs(rpath, exist_ok=True)
         size, rpath = os.path.getsize(lpath), self._strip_protocol(rpath)
@@ -310,143 +323,72 @@ class HeronFileSystem(AsyncFileSystem):
         **options: Any,
     ) -> None:
         """Download one version. A failure leaves no partial file, and keeps an older one."""
+        check_keywords(options)
         rpath = self._strip_protocol(rpath)
+        local_path = None if isfilelike(lpath) else os.path.join(os.getcwd(), lpath)
         try:
-            reader = await run_operation(self.get_client().open_file(rpath, version))
+            start = self.get_client().start_download(rpath, version, local_path)
+            download = await run_operation(start)
         except IsADirectoryError:
             return os.makedirs(lpath, exist_ok=True)
-        callback.set_size(reader.get_info()["size"])
+        with closing(download):
+            callback.set_size(download.size)
+            while batch := await run_operation(download.transfer_batch()):
+                if isinstance(batch, bytes):
+                    await asyncio.to_thread(write_completely, lpath, batch)
+                callback.relative_update(len(batch) if isinstance(batch, bytes) else batch)
 
-        async def write_content(file: Any) -> None:
-            async for data in iterate_content(reader):
-                await asyncio.to_thread(file.write, data)
-                callback.relative_update(len(data))
-
-        if isfilelike(lpath):
-            return await write_content(lpath)
-        # A rename would replace a device such as /dev/null, or a symbolic link.
-        is_special = os.path.exists(lpath) and not os.path.isfile(lpath)
-        lpath = os.path.abspath(lpath) if is_special else os.path.realpath(lpath)
-        staged_path = os.path.join(os.path.dirname(lpath), f".heronfs-{secrets.token_hex(8)}")
-        os.makedirs(os.path.dirname(lpath), exist_ok=True)
-        try:
-            with open(lpath if is_special else staged_path, "wb") as file:
-                if os.path.isfile(lpath):
-                    shutil.copymode(lpath, staged_path)
-                await write_content(file)
-            if not is_special:
-                os.replace(staged_path, lpath)
-        finally:
-            with suppress(FileNotFoundError):
-                os.unlink(staged_path)
-
-    async def _copy(
+    async def _cp_file(
         self,
-        path1: Any,
-        path2: Any,
-        recursive: bool = False,
-        on_error: str | None = None,
-        *arguments: Any,
+        path1: Path,
+        path2: Path,
+        version: int | None = None,
+        mode: str = "overwrite",
         **options: Any,
     ) -> None:
-        """By default fsspec ignores `FileNotFoundError` in a tree, also for an absent volume."""
-        await super()._copy(path1, path2, recursive, on_error or "raise", *arguments, **options)
-
-    async def _cp_file(self, path1: Path, path2: Path, **options: Any) -> None:
-        client = self.get_client()
+        check_keywords(options)
         source, destination = self._strip_protocol([path1, path2])
-        if await self._isdir(source):
-            return await self._makedirs(destination, exist_ok=True)
-        if get_volume(source) == get_volume(destination):
-            await run_operation(client.copy_file(source, destination))
-            return
-        reader = await run_operation(client.open_file(source, None))
-        size = reader.get_info()["size"]
-        upload = await run_operation(client.start_upload(destination, False, size))
-        async for data in iterate_content(reader):
-            await run_operation(upload.write(data))
-        await run_operation(upload.commit())
-
-    def mv(
-        self,
-        path1: Any,
-        path2: Any,
-        recursive: bool = False,
-        maxdepth: int | None = None,
-        **options: Any,
-    ) -> None:
-        """Rename each file or directory atomically, within its volume."""
-        if isinstance(path1, list) and isinstance(path2, list):
-            moves = list(zip(*map(self._strip_protocol, (path1, path2)), strict=True))
-        else:
-            moves = self._plan_moves(path1, stringify_path(path2))
-        if maxdepth is not None:
-            raise NotImplementedError("mv moves whole directories, so it takes no maxdepth")
-        for source, destination in moves:
-            if get_volume(source) != get_volume(destination):
-                raise OSError(errno.EXDEV, f"cannot move to another volume: {destination}", source)
-        for source, destination in moves:
-            self.get_client().rename_entry(source, destination).wait()
-
-    def _plan_moves(self, sources: Any, destination: str) -> list[tuple[str, str]]:
-        """Return the pairs of source and destination, by the rules of `copy`."""
-        is_single = False
-        # This pattern also matches its directory and all descendants, which move with the children.
-        if isinstance(sources, str) and sources.endswith("/**"):
-            sources = sources.removesuffix("*")
-        if isinstance(sources, list) or has_magic(sources := stringify_path(sources)):
-            paths = self.expand_path(sources)
-        elif sources.endswith("/") and self.isdir(sources):
-            paths = self.ls(sources, detail=False)
-        else:
-            paths, is_single = [self._strip_protocol(sources)], True
-        directory = self._strip_protocol(destination)
-        if is_single and (
-            paths[0] == directory or not (destination.endswith("/") or self.isdir(directory))
-        ):
-            return [(paths[0], directory)]
-        moves = {f"{directory}/{path.rpartition('/')[2]}": path for path in paths}
-        if len(moves) < len(paths):
-            raise FileExistsError(errno.EEXIST, "two sources have the same name", directory)
-        return [(source, path) for path, source in moves.items()]
+        source_mode = await self._tree.find_mode(source) if version is None else None
+        if source_mode is not None and stat.S_ISDIR(source_mode):
+            return await self._ensure_directory(destination, source_mode & 0o777)
+        copy = self.get_client().copy_file(source, version, destination, parse_write_mode(mode))
+        await run_operation(copy)
 
     async def _mv_file(self, path1: Path, path2: Path) -> None:
         await run_operation(self.get_client().rename_entry(*self._strip_protocol([path1, path2])))
 
-    async def _mkdir(self, path: Path, create_parents: bool = True, **options: Any) -> None:
+    async def _mkdir(
+        self, path: Path, create_parents: bool = True, mode: int | None = None, **options: Any
+    ) -> None:
+        check_keywords(options)
         path = self._strip_protocol(path)
-        await run_operation(self.get_client().create_directory(path, True, create_parents))
+        await run_operation(self.get_client().create_directory(path, True, create_parents, mode))
 
     async def _makedirs(self, path: Path, exist_ok: bool = False) -> None:
+        await (self._ensure_directory(path) if exist_ok else self._mkdir(path))
+
+    async def _ensure_directory(self, path: Path, mode: int | None = None) -> None:
         # fsspec calls this before each write, and a read of the index costs less than a commit.
-        if not (exist_ok and await self._isdir(path)):
+        if not await self._isdir(path):
             path = self._strip_protocol(path)
-            await run_operation(self.get_client().create_directory(path, not exist_ok, True))
+            await run_operation(self.get_client().create_directory(path, False, True, mode))
+
+    async def _remove_entry(self, path: str, scope: Literal["single", "directory", "tree"]) -> None:
+        await run_operation(self.get_client().remove_entry(path, scope))
 
     def rmdir(self, path: Path) -> None:
         self.get_client().remove_entry(self._strip_protocol(path), "directory").wait()
 
     async def _rm_file(self, path: Path, **options: Any) -> None:
-        await run_operation(self.get_client().remove_entry(self._strip_protocol(path), "single"))
+        check_keywords(options)
+        await self._remove_entry(self._strip_protocol(path), "single")
 
-    async def _rm(
-        self, path: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any
-    ) -> None:
-        is_tree = recursive and maxdepth is None
-        paths = await self._expand_path(path, recursive and not is_tree, maxdepth)
-        client = self.get_client()
-
-        async def remove_entry(path: str) -> None:
-            try:
-                await run_operation(client.remove_entry(path, "tree" if is_tree else "single"))
-            except OSError as error:
-                if maxdepth is None or error.errno != errno.ENOTEMPTY:
-                    raise
-
-        # The deepest are first, so that a directory follows its entries.
-        for depth in sorted({path.count("/") for path in paths}, reverse=True):
-            removals = [remove_entry(path) for path in paths if path.count("/") == depth]
-            await _run_coros_in_chunks(removals, batch_size=MAX_CONCURRENT_PATHS)
+    def touch(self, path: Path, truncate: bool = True, **options: Any) -> None:
+        """Without `truncate`, fsspec would empty a file that appears after its check."""
+        try:
+            self.open(path, "wb" if truncate else "xb", **options).__exit__(None, None, None)
+        except FileExistsError as error:
+            raise NotImplementedError("touch cannot change the time of an existing file") from error
 
     def open(
         self,
@@ -457,11 +399,24 @@ class HeronFileSystem(AsyncFileSystem):
         compression: str | None = None,
         **options: Any,
     ) -> Any:
+        name = get_compression(stringify_path(path), compression)
+        text_options = {
+            k: options.pop(k) for k in ["encoding", "errors", "newline"] if k in options
+        }
+        binary_mode = mode if "b" in mode else mode.replace("t", "") + "b"
+        transaction = self.transaction if self.transaction.includes_caller() else None
+        autocommit = options.pop("autocommit", transaction is None)
         # fsspec leaves the file under a compressor to the garbage collector, which discards it.
-        if "b" in mode and "r" not in mode:
-            name = get_compression(stringify_path(path), compression)
-            options["compressor"], compression = compr[name] if name else None, None
-        return super().open(path, mode, compression=compression, **options)
+        compressor = compr[name] if name else None
+        file = self._open(path, binary_mode, autocommit, compressor=compressor, **options)
+        if isinstance(file, FileWriter):
+            if transaction and not autocommit:
+                transaction.files.append(file)
+            return file if "b" in mode else TextWriter(file, **text_options)  # type: ignore[arg-type]
+        if compressor:
+            stream = compressor(file, mode="r")
+            return stream if "b" in mode else io.TextIOWrapper(stream, **text_options)
+        return file if "b" in mode else TextReader(file, text_options)
 
     def _open(
         self,
@@ -473,6 +428,7 @@ class HeronFileSystem(AsyncFileSystem):
         **options: Any,
     ) -> FileReader | FileWriter:
         path = self._strip_protocol(path)
+        check_keywords(options if mode == "rb" else options | {"version": version})
         if mode == "rb":
             return FileReader(self, path, version)
         if mode not in ("wb", "xb", "ab"):

@@ -35,6 +35,7 @@ use heronfs_net::Network;
 use heronfs_transfer::{BufferPool, Bundler, Uploader};
 pub use local_file::{PERMISSION_BITS, TreePath, hash_file, read_attributes};
 pub use name_reservation::NameReservation;
+pub use spool::SpooledContent;
 pub use upload::Upload;
 
 /// What all writes of one client share.

@@ -1,12 +1,14 @@
-//! Temporary files for the chunks that an upload has read ahead.
+//! Temporary files for the chunks that an upload has read ahead, and for the bytes of an append.
 
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
+use bytes::Bytes;
 use heronfs_transfer::PooledBuffer;
 use rustix::fs::{Mode, OFlags, fstatfs};
 use rustix::process::{Resource, getrlimit};
@@ -18,6 +20,8 @@ const FILE_BYTES: u64 = 64 << 20;
 /// All spools of a client take at most one in this many of the bytes that would otherwise be free,
 /// and on tmpfs also of the memory of the host or the cgroup.
 const FREE_SPACE_DIVISOR: u64 = 8;
+/// The unit of the checksums of a [`SpooledContent`].
+const CONTENT_BLOCK_BYTES: usize = 1 << 20;
 
 /// Allocates space in files that have no name.
 pub(super) struct Spool {
@@ -113,10 +117,7 @@ impl SpooledChunk {
     /// Reads the data into `buffer`. This blocks.
     pub fn read_data(self, mut buffer: PooledBuffer) -> io::Result<ChunkBuffer> {
         buffer.bytes.resize(self.length, 0);
-        self.file.read_exact_at(&mut buffer.bytes, self.offset)?;
-        if crc32fast::hash(&buffer.bytes) != self.checksum {
-            return Err(io::Error::other("the disk has not kept its bytes"));
-        }
+        read_checked(&self.file, &mut buffer.bytes, self.offset, self.checksum)?;
         Ok(ChunkBuffer::Pooled(buffer))
     }
 }
@@ -124,6 +125,72 @@ impl SpooledChunk {
 impl Drop for SpooledChunk {
     fn drop(&mut self) {
         self.total_bytes.fetch_sub(self.length as u64, Ordering::Relaxed);
+    }
+}
+
+fn read_checked(file: &File, buffer: &mut [u8], offset: u64, checksum: u32) -> io::Result<()> {
+    file.read_exact_at(buffer, offset)?;
+    if crc32fast::hash(buffer) != checksum {
+        return Err(io::Error::other("the disk has not kept its bytes"));
+    }
+    Ok(())
+}
+
+/// Bytes that are written once and can be read repeatedly, as [`crate::Client::append`] needs them.
+/// A read returns the written bytes or fails. All but the last MiB are in `$TMPDIR`, `/tmp` or `/var/tmp`.
+#[derive(Default)]
+pub struct SpooledContent {
+    file: Option<Arc<File>>,
+    /// One for each block of `file`.
+    checksums: Vec<u32>,
+    /// The bytes after the last whole block.
+    tail: Vec<u8>,
+}
+
+impl SpooledContent {
+    /// Returns the number of bytes that were written.
+    pub fn get_length(&self) -> u64 {
+        (self.checksums.len() * CONTENT_BLOCK_BYTES + self.tail.len()) as u64
+    }
+
+    /// Adds `data` to the end. This blocks. After a failure, the content has only a part of `data`.
+    pub fn append_data(&mut self, mut data: &[u8]) -> io::Result<()> {
+        while !data.is_empty() {
+            if self.tail.len() == CONTENT_BLOCK_BYTES {
+                self.write_tail()?;
+            }
+            let length = data.len().min(CONTENT_BLOCK_BYTES - self.tail.len());
+            self.tail.extend_from_slice(&data[..length]);
+            data = &data[length..];
+        }
+        Ok(())
+    }
+
+    fn write_tail(&mut self) -> io::Result<()> {
+        let create_file = || Spool::new(Some(std::env::temp_dir()), Arc::default()).create_file();
+        self.file = self.file.take().or_else(create_file);
+        let cause = || io::Error::other("cannot create a file in $TMPDIR, /tmp or /var/tmp");
+        let offset = (self.checksums.len() * CONTENT_BLOCK_BYTES) as u64;
+        self.file.as_ref().ok_or_else(cause)?.write_all_at(&self.tail, offset)?;
+        self.checksums.push(crc32fast::hash(&self.tail));
+        self.tail.clear();
+        Ok(())
+    }
+
+    /// Returns `range`, which must be within the content. This blocks.
+    pub fn read_range(&self, range: Range<u64>) -> io::Result<Bytes> {
+        let (start, end) = (range.start as usize, range.end as usize);
+        let mut bytes = Vec::new();
+        for index in start / CONTENT_BLOCK_BYTES..end.div_ceil(CONTENT_BLOCK_BYTES) {
+            let Some((file, checksum)) = self.file.as_ref().zip(self.checksums.get(index)) else {
+                bytes.extend_from_slice(&self.tail);
+                break;
+            };
+            let (position, offset) = (bytes.len(), (index * CONTENT_BLOCK_BYTES) as u64);
+            bytes.resize(position + CONTENT_BLOCK_BYTES, 0);
+            read_checked(file, &mut bytes[position..], offset, *checksum)?;
+        }
+        Ok(Bytes::from(bytes).slice(start % CONTENT_BLOCK_BYTES..).slice(..end - start))
     }
 }
 
@@ -148,6 +215,22 @@ mod tests {
         first.file.write_all_at(b"?", 0).unwrap();
         assert!(first.read_data(pool.take_buffer()).is_err());
         assert_eq!(second.read_data(pool.take_buffer()).unwrap().as_ref(), &b"other"[..]);
+    }
+
+    #[test]
+    fn content_returns_each_range_or_fails_if_its_file_has_changed() {
+        let data = Vec::from_iter((0..5 << 19).map(|index| (index % 251) as u8));
+        let mut content = SpooledContent::default();
+        data.chunks(700_000).for_each(|piece| content.append_data(piece).unwrap());
+        assert_eq!(content.get_length(), data.len() as u64);
+        for range in [0..0, 0..data.len(), 5..1 << 20, 1 << 20..(2 << 20) + 1, 2_200_000..2_300_000]
+        {
+            let actual = content.read_range(range.start as u64..range.end as u64).unwrap();
+            assert!(actual == data[range]);
+        }
+        content.file.as_ref().unwrap().write_all_at(&[255], 1 << 20).unwrap();
+        assert!(content.read_range(0..1 << 20).is_ok());
+        assert!(content.read_range(0..(1 << 20) + 1).is_err());
     }
 
     #[test]

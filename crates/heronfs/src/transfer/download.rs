@@ -1,11 +1,11 @@
 //! The download of one file, which keeps its permissions and its modification time.
 
 use std::fs::File;
-use std::io::{self, IoSlice, Write};
+use std::io;
 use std::path::Path;
 
 use anyhow::Context as _;
-use bytes::Bytes;
+pub use heronfs_client::local_output::write_blocks;
 use heronfs_client::{Client, OpenOptions, PERMISSION_BITS};
 use heronfs_proto::index::{Entry, EntryKind};
 use heronfs_proto::path::RemotePath;
@@ -43,21 +43,6 @@ pub async fn copy_content(
         }
         file = write_locally(local, move || write_blocks(&file, &blocks).map(|()| file)).await?;
     }
-}
-
-/// Writes all of `blocks` with as few system calls as possible.
-pub fn write_blocks(mut file: &File, blocks: &[Bytes]) -> io::Result<()> {
-    let mut slices = Vec::from_iter(blocks.iter().map(|block| IoSlice::new(block)));
-    let mut remaining = &mut slices[..];
-    while !remaining.is_empty() {
-        match file.write_vectored(remaining) {
-            Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
-            Ok(byte_count) => IoSlice::advance_slices(&mut remaining, byte_count),
-            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-            Err(error) => return Err(error),
-        }
-    }
-    Ok(())
 }
 
 /// Downloads the file or link `entry` to `local`, whose parent is `directory`.

@@ -1,19 +1,16 @@
 //! Transfers between local files and remote ones, for `put`, `get` and `sync`.
 
 mod command_output;
-mod destination;
 mod download;
 mod engine;
-mod local_directory;
 mod parallel_copy;
 mod replacement;
 mod summary;
 
 pub use command_output::store_command_output;
-pub use destination::{Destination, get_parent};
 pub use download::{copy_content, download_file, write_blocks};
 pub use engine::{Direction, TransferOptions, TreeTransfer};
 pub use heronfs_client::compute_download_concurrency as compute_concurrency;
-pub use local_directory::LocalDirectory;
+pub use heronfs_client::local_output::{Destination, LocalDirectory, get_parent};
 pub use replacement::follow_replacements;
 pub use summary::{ItemOutcome, TransferSummary, isolate_unavailable_file};

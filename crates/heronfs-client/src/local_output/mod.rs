@@ -1,0 +1,26 @@
+//! The local files that downloads write. Every function blocks.
+
+mod destination;
+mod directory;
+
+use std::fs::File;
+use std::io::{self, IoSlice, Write};
+
+use bytes::Bytes;
+pub use destination::{Destination, get_parent};
+pub use directory::{LocalDirectory, StagedFile};
+
+/// Writes all of `blocks` with as few system calls as possible.
+pub fn write_blocks(mut file: &File, blocks: &[Bytes]) -> io::Result<()> {
+    let mut slices = Vec::from_iter(blocks.iter().map(|block| IoSlice::new(block)));
+    let mut remaining = &mut slices[..];
+    while !remaining.is_empty() {
+        match file.write_vectored(remaining) {
+            Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
+            Ok(byte_count) => IoSlice::advance_slices(&mut remaining, byte_count),
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(())
+}
