@@ -6,9 +6,13 @@ import uuid
 from pathlib import Path
 
 import fsspec
+import pandas.compat._optional
 import pytest
 
 from local_cluster import start_cluster
+
+# This pandas refuses the oldest fsspec that the package accepts, although it works with it.
+pandas.compat._optional.VERSIONS.pop("fsspec", None)
 
 
 @pytest.fixture(scope="session", autouse=True)
