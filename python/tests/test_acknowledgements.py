@@ -194,10 +194,10 @@ def test_failed_exit_of_an_inner_context_discards_a_text_file(fs, path):
 
 @pytest.mark.parametrize("encoding", ["utf-8-sig", "utf-16"])
 def test_byte_order_mark_is_only_at_the_start(fs, path, tmp_path, encoding):
-    for url in [f"heronfs://{path}", str(tmp_path / "file")]:
+    for url, open_file in [(f"heronfs://{path}", fsspec.open), (tmp_path / "file", open)]:
         pandas.Series([1]).to_csv(url, encoding=encoding)
         pandas.Series([2]).to_csv(url, encoding=encoding, mode="a")
-        with fsspec.open(url, "a", encoding=encoding) as file:
+        with open_file(url, "a", encoding=encoding) as file:
             file.write("last")
     assert fs.cat_file(path) == (tmp_path / "file").read_bytes()
 

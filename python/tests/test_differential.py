@@ -1,7 +1,7 @@
 """Seeded sequences of calls of Zarr, xarray, pandas and dask give the results of a local directory.
 
-The names include wildcards that match each other. Steps also run in threads and forked children, and
-are interrupted. `HERONFS_TEST_SEED_COUNT` selects the number of sequences.
+The names include wildcards that match each other. Steps also run in threads and forked children,
+and are interrupted. `HERONFS_TEST_SEED_COUNT` selects the number of sequences.
 """
 
 import errno
@@ -20,7 +20,6 @@ import pandas
 import pytest
 import xarray
 import zarr
-
 from test_processes import run_in_children
 
 NAMES = ["scan1", "scan[1]", "scan?", "scan*", "T [K]", "T K", "Müller 5µm", "a#b", "50%25", "写真"]

@@ -101,9 +101,13 @@ async def map_concurrently(
 def wait_for_coroutine(coroutine: Coroutine[Any, Any, T], timeout: float | None) -> T:
     """Run `coroutine` in fsspec's thread. It has ended when this returns or raises."""
     loop, tasks, has_ended = get_loop(), list[asyncio.Task[T]](), threading.Event()
-    # fsspec stops its thread at exit, before the `atexit` handlers that precede its import.
+    # fsspec stops its thread at exit, before the `atexit` handlers that precede its import. Its
+    # older releases also start none after a fork.
     if iothread[0] is not None and not iothread[0].is_alive():
-        return asyncio.run(asyncio.wait_for(coroutine, timeout))
+        try:
+            return asyncio.run(asyncio.wait_for(coroutine, timeout))
+        except TimeoutError as error:
+            raise FSTimeoutError(f"the call took over {timeout} s") from error
 
     def start_task() -> None:
         tasks.append(loop.create_task(coroutine))
