@@ -16,6 +16,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::database::{Database, SyncNumber};
 use crate::disk_job::DiskScheduler;
 use crate::history::History;
+use crate::recovery::ancestry::Ancestry;
 use crate::round_trips::RoundTrips;
 use crate::store::Store;
 use crate::{CatchUpLimits, IndexConfig, IndexOutput, IndexStorage, ReplyToken};
@@ -110,6 +111,7 @@ pub(crate) struct Context<'a> {
     pub(crate) member_id: MemberId,
     /// The value of [`ConsensusMessage::epochs`].
     pub(crate) epochs: Vec<u64>,
+    pub(crate) ancestry: Ancestry,
     /// The earliest deadline that was registered.
     pub(crate) next_deadline: Option<BootTime>,
     /// Whether the group must advance again after the next sync.
@@ -126,6 +128,7 @@ impl<'a> Context<'a> {
             group_id,
             member_id,
             epochs: Vec::new(),
+            ancestry: Ancestry::default(),
             next_deadline: None,
             awaits_sync: false,
         }
@@ -138,6 +141,7 @@ impl<'a> Context<'a> {
             sender_address: self.local.address,
             availability: self.host.availability,
             disk: self.get_disk_state(),
+            ancestry: if body.needs_ancestry() { self.ancestry.0.to_vec() } else { Vec::new() },
             body: Box::new(body),
             wall_time: Some(self.host.wall_time),
             timestamps: (to.peer_id != self.local.peer_id)

@@ -97,6 +97,7 @@ impl Group {
     pub(crate) fn create_context<'a>(&self, host: &'a mut Host) -> Context<'a> {
         let mut context = Context::new(host, self.id, self.member_id);
         context.epochs = self.store().epochs().to_vec();
+        context.ancestry = self.store().ancestry().clone();
         context
     }
 

@@ -1,6 +1,7 @@
 //! What a member without a leader does: it polls the other peers, which either leads it to the
 //! leader or shows that the group needs a new generation. The peer with the best log founds that.
 
+pub(crate) mod ancestry;
 mod attempt;
 pub(crate) mod conflicts;
 pub(crate) mod quorum;
@@ -38,9 +39,9 @@ const ADDRESS_LOOKUP_DELAY: Duration = Duration::from_secs(5);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a proposer waits for the other voters once a quorum has reported.
 const SETTLE_DELAY: Duration = Duration::from_millis(150);
-/// A forced recovery may have continued the group from a voter that is missing now. So a proposer
-/// that lacks one waits for a lookup of the registered voters that ends in this range after its
-/// quorum has reported, when a restarted peer has its neighbors again.
+/// The group may have continued on other voters: after a forced recovery, or since the images from
+/// which these were restored. So a proposer waits for a lookup of the registered voters that ends in
+/// this range after its quorum has reported, when a restarted peer has its neighbors again.
 const LOOKUP_WAIT: Range<Duration> = Duration::from_millis(400)..Duration::from_secs(4);
 /// The time that the voters of that lookup then have to answer.
 const REGISTERED_VOTER_TIMEOUT: Duration = Duration::from_millis(400);
@@ -66,7 +67,7 @@ const FORCED_GENERATION_UNIT: Duration = Duration::from_millis(10);
 /// A wrong clock leaves half of the 40 bits of a generation for later ones.
 const MAX_TIME_GENERATION: u64 = 1 << 39;
 /// Any generation is at least the Unix time in this unit. Voters that were restored
-/// from disk images then prevail over one that returns later with the lost log.
+/// from disk images then do not repeat a generation of the log that they have lost.
 const GENERATION_UNIT: Duration = Duration::from_millis(40);
 /// That minimum stays below the generation of a forced recovery, even with a wrong clock.
 const MAX_MIN_GENERATION: u64 = 1 << 37;
@@ -259,7 +260,7 @@ impl Recovery {
         }
     }
 
-    /// Handles the `state` of a peer whose `epochs` conflict with those of the local log.
+    /// Handles the `state` of a peer whose log, which has `epochs`, conflicts with the local one.
     pub(crate) fn handle_conflict(
         &mut self,
         now: BootTime,
@@ -485,11 +486,9 @@ impl Recovery {
             let delay = delay + self.delay.mul_f64(4.0 * delay.div_duration_f64(DEFERRAL));
             let quorum_since = *self.quorum_since.get_or_insert(now);
             let mut start = quorum_since + delay;
-            // A forced recovery has removed the voters from which another one may have continued.
-            if self.reports[&local_id].state.leader.is_none()
-                && (!list_voters_without_log(configuration, &replies).is_empty()
-                    || context.epochs.len() > 1)
-            {
+            let is_founding = Generation::from_term(position.term) == Generation(0)
+                && list_voters_without_log(configuration, &replies).is_empty();
+            if self.reports[&local_id].state.leader.is_none() && !is_founding {
                 start = start.max(self.get_lookup_deadline(quorum_since));
                 self.next_lookup = self.next_lookup.min(now + LOOKUP_WAIT.start);
             }

@@ -21,6 +21,7 @@ use crate::database::{
 use crate::failed_storage::{FailedStorage, describe_stores};
 use crate::group::Group;
 use crate::history::is_small_group;
+use crate::recovery::ancestry::Ancestry;
 use crate::scrub::Scrub;
 use crate::store::Store;
 use crate::store::tables::read_founder_reservations;
@@ -476,6 +477,7 @@ impl IndexService {
             wall_time,
             timestamps,
             epochs,
+            ancestry,
         } = message;
         if let Some(timestamps) = timestamps {
             self.host.round_trips.record_message(self.host.now, peer_id, timestamps);
@@ -499,7 +501,8 @@ impl IndexService {
         self.update_group(group_id.ring_key(), |group, context| {
             if group.id == group_id {
                 group.last_message = context.now;
-                return group.handle_message(context, sender, &epochs, *body);
+                let ancestry = Ancestry(ancestry.into());
+                return group.handle_message(context, sender, &epochs, ancestry, *body);
             }
             group.handle_key_conflict(context.host);
             Ok(())

@@ -14,11 +14,11 @@ pub(crate) mod tables;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use heronfs_namespace::{Command, Genesis, Namespace, StorageError};
+use heronfs_namespace::{Command, Genesis, Namespace, Operation, StorageError};
 use heronfs_proto::codec::decode;
 use heronfs_proto::consensus::{
-    Configuration, Generation, LogEntry, LogPosition, MemberId, MemberState, SnapshotMetadata,
-    TARGET_VOTER_COUNT,
+    Configuration, Generation, LogEntry, LogPosition, MIN_VOTER_COUNT, MemberId, MemberState,
+    SnapshotMetadata, TARGET_VOTER_COUNT,
 };
 use heronfs_proto::index::{DeletedVolume, MAX_PAGE_LENGTH, Query, Reply, UnixTime};
 use heronfs_proto::{Contact, Identity, PeerId, RingKey, Role, VolumeId};
@@ -36,9 +36,12 @@ pub(crate) use self::log::{IDLE_RETAINED_BYTES, RETAINED_BYTES, Retention};
 pub(crate) use self::spare_copy::SpareCopy;
 use crate::IndexStorage;
 use crate::database::{Database, Pending, StorageResult, SyncNumber, read_without_writes};
+use crate::recovery::ancestry::Ancestry;
 
 /// The only voter of an imported state. No incarnation has this ID, because theirs are random.
 const IMPORTED_MEMBER_ID: MemberId = MemberId(1);
+/// No encoded [`Operation::Maintain`] is longer, so a longer entry need not be decoded.
+const MAX_MAINTENANCE_BYTES: usize = 256;
 
 /// Everything durable about a group except its log entries and its state machine.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -78,6 +81,14 @@ impl GroupRecord {
     }
 }
 
+fn is_request(entry: &LogEntry) -> bool {
+    let is_maintenance = || {
+        entry.data.len() <= MAX_MAINTENANCE_BYTES
+            && Command::decode(&entry.data).is_ok_and(|it| it.operation == Operation::Maintain)
+    };
+    !entry.is_configuration && !entry.data.is_empty() && !is_maintenance()
+}
+
 /// The result of [`Store::read_state`], or `None` if the state machine was replaced first.
 pub(crate) type PendingRead<T> = Pending<Option<T>>;
 
@@ -101,6 +112,8 @@ pub(crate) struct Store {
     last_configuration: Option<Configuration>,
     /// The epochs that the log has started or superseded, committed or not. The current one is last.
     epochs: Vec<u64>,
+    /// It outlasts the log, because that of a generation never changes.
+    ancestry: Ancestry,
     /// Whether the database has a record of the group.
     is_stored: bool,
     /// The members of the configurations that were loaded, and this peer's incarnations since. It is
@@ -132,6 +145,7 @@ impl Store {
             state_token: Arc::default(),
             last_configuration: None,
             epochs: Vec::new(),
+            ancestry: Ancestry::default(),
             is_stored: false,
             known_member_ids: Some(BTreeSet::new()),
             durability: Durability::default(),
@@ -158,6 +172,7 @@ impl Store {
             let mut store = Self { record, log, is_stored: true, durability, ..empty };
             store.archive = Archive::load(transaction, store.get_key(), store.record.compacted)?;
             store.load_spare_slot(transaction)?;
+            store.ancestry = Ancestry(tables::read_ancestry(transaction, store.get_key())?.into());
             store.update_last_configuration()?;
             if store.has_log() {
                 let (namespace, index) = (store.get_namespace(), store.record.applied.index);
@@ -190,6 +205,24 @@ impl Store {
 
     pub(crate) fn epochs(&self) -> &[u64] {
         &self.epochs
+    }
+
+    pub(crate) fn ancestry(&self) -> &Ancestry {
+        &self.ancestry
+    }
+
+    /// Stores `ancestry` unless it is empty, as that of a leader of release 0.3.0 is.
+    pub(crate) fn set_ancestry(
+        &mut self,
+        database: &Database,
+        ancestry: Ancestry,
+    ) -> StorageResult {
+        if ancestry.0.is_empty() || ancestry == self.ancestry {
+            return Ok(());
+        }
+        self.ancestry = ancestry.clone();
+        let key = self.get_key();
+        database.write(move |transaction| tables::write_ancestry(transaction, key, &ancestry.0))
     }
 
     pub(crate) fn is_stored(&self) -> bool {
@@ -227,8 +260,21 @@ impl Store {
             is_imported: self
                 .get_last_configuration()
                 .is_some_and(|configuration| configuration.voters.keys().eq([&IMPORTED_MEMBER_ID])),
+            last_write: self.find_last_write(),
             ..MemberState::default()
         }
+    }
+
+    /// Returns the last applied request, or else the entry that precedes the stored log. Two of three
+    /// voters can commit the other kinds of entries, so an ordinary recovery may lose those.
+    fn find_last_write(&self) -> Option<LogPosition> {
+        let compacted = self.log.get_compacted_position();
+        let request = (compacted.index + 1..=self.record.applied.index).rev().find_map(|index| {
+            let entry = self.log.get_entry(index).filter(|entry| is_request(entry))?;
+            Some(LogPosition { term: entry.term, index })
+        });
+        let mut voter_sets = self.get_last_configuration()?.list_voter_sets();
+        request.or(voter_sets.all(|voters| voters.len() > MIN_VOTER_COUNT).then_some(compacted))
     }
 
     pub(crate) fn is_root(&self) -> bool {

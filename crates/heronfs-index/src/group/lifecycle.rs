@@ -19,6 +19,7 @@ use crate::context::{Context, Sender};
 use crate::database::StorageResult;
 use crate::instance::Instance;
 use crate::recovery::Decision;
+use crate::recovery::ancestry::Ancestry;
 use crate::recovery::quorum::build_founding_configuration;
 use crate::store::Store;
 
@@ -53,6 +54,7 @@ impl Group {
         context: &mut Context,
         sender: Sender,
         configuration: Configuration,
+        ancestry: Ancestry,
         diverged_position: Option<LogPosition>,
         checked_position: Option<LogPosition>,
     ) -> StorageResult {
@@ -78,6 +80,7 @@ impl Group {
             self.idle_store.clear(&context.host.database, Some(configuration.clone()))?;
         }
         self.idle_store.record_promise(&context.host.database, generation)?;
+        self.idle_store.set_ancestry(&context.host.database, ancestry)?;
         let instance = self.start_instance(context, configuration)?;
         instance.monitor.record_heard(context.now, sender.member_id);
         Ok(())
@@ -93,7 +96,8 @@ impl Group {
         }
     }
 
-    /// Handles a message from a peer whose `epochs` conflict with the local ones. Both peers stop and
+    /// Handles a message from a peer whose log, which has `epochs`, conflicts with the local one.
+    /// Both peers stop and
     /// keep their logs.
     pub(super) fn handle_conflict(
         &mut self,
@@ -107,7 +111,7 @@ impl Group {
             let recovery = self.get_recovery(context.now);
             if recovery.conflicts.is_empty() {
                 let (group, peer) = (context.group_id, sender.contact.address);
-                tracing::error!(%group, %peer, "a peer has a conflicting forced recovery of the index");
+                tracing::error!(%group, %peer, "a peer has a conflicting log of the index");
             }
             recovery.handle_conflict(context.now, sender.contact, epochs, state);
         }
@@ -235,12 +239,15 @@ impl Group {
         let (term, first_index) =
             (generation.first_term(), self.idle_store.log().get_last_position().index + 1);
         let has_had_leader = Generation::from_term(last.position.term) > Generation(0);
+        let start = LogPosition { term, index: first_index };
+        let ancestry = match forced_by {
+            Some(_) => Ancestry::from_forced_start(start),
+            None => (self.idle_store.ancestry())
+                .continue_after(self.idle_store.log().get_last_position(), start),
+        };
+        self.idle_store.set_ancestry(&context.host.database, ancestry)?;
         let mut entries = Vec::new();
-        let mut configuration = build_founding_configuration(
-            &last,
-            LogPosition { term, index: first_index },
-            &promises,
-        );
+        let mut configuration = build_founding_configuration(&last, start, &promises);
         if forced_by.is_some() {
             // The epoch precedes the configuration, so that every leader of the generation has it.
             let epoch = context.host.random.random_range(1..u64::MAX);

@@ -12,7 +12,8 @@ use crate::context::{Context, Sender};
 use crate::database::StorageResult;
 use crate::instance::Instance;
 use crate::leader::{Leader, Origin};
-use crate::recovery::conflicts::has_conflict;
+use crate::recovery::ancestry::Ancestry;
+use crate::recovery::conflicts::{LogSummary, has_conflict};
 
 impl Group {
     pub(super) fn get_leader_mut(&mut self) -> Option<&mut Leader> {
@@ -23,22 +24,42 @@ impl Group {
         context.send(recipient.contact, MessageBody::State(self.describe_state(context)));
     }
 
+    /// Returns whether the local log conflicts with that of the sender of `body`.
+    fn has_conflicting_log(
+        &self,
+        context: &Context,
+        epochs: &[u64],
+        ancestry: &Ancestry,
+        body: &MessageBody,
+    ) -> bool {
+        let (other, ordering) = match body {
+            MessageBody::Poll(state) | MessageBody::State(state) => {
+                let [own, other] = [self.store().get_position(), state.position]
+                    .map(|position| Some(Generation::from_term(position?.term)));
+                (LogSummary::new(epochs, ancestry, state), own.cmp(&other))
+            }
+            MessageBody::Join { configuration, .. } | MessageBody::Remove { configuration } => {
+                let position = Some(configuration.position);
+                (LogSummary { epochs, ancestry, position, last_write: None }, Ordering::Equal)
+            }
+            _ => return has_conflict(&context.epochs, epochs, Ordering::Equal),
+        };
+        let own =
+            LogSummary::new(&context.epochs, &context.ancestry, &self.store().describe_state());
+        has_conflict(own.epochs, epochs, ordering)
+            || own.lacks_write_of(&other)
+            || other.lacks_write_of(&own)
+    }
+
     pub(crate) fn handle_message(
         &mut self,
         context: &mut Context,
         sender: Sender,
         epochs: &[u64],
+        ancestry: Ancestry,
         body: MessageBody,
     ) -> StorageResult {
-        let ordering = match &body {
-            MessageBody::Poll(state) | MessageBody::State(state) => {
-                let [own, other] = [self.store().get_position(), state.position]
-                    .map(|position| Some(Generation::from_term(position?.term)));
-                own.cmp(&other)
-            }
-            _ => Ordering::Equal,
-        };
-        if has_conflict(&context.epochs, epochs, ordering) {
+        if self.has_conflicting_log(context, epochs, &ancestry, &body) {
             self.handle_conflict(context, sender, epochs, &body);
             return Ok(());
         }
@@ -121,7 +142,14 @@ impl Group {
             MessageBody::Join { member_id, configuration, diverged_position, checked_position }
                 if member_id == own_id =>
             {
-                self.join(context, sender, configuration, diverged_position, checked_position)?;
+                self.join(
+                    context,
+                    sender,
+                    configuration,
+                    ancestry,
+                    diverged_position,
+                    checked_position,
+                )?;
             }
             MessageBody::Remove { configuration } => self.handle_removal(context, configuration)?,
             MessageBody::NoReplacement => self.has_no_replacement = true,

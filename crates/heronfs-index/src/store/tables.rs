@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use heronfs_namespace::StorageError;
 use heronfs_proto::codec::{decode_record, encode_record};
-use heronfs_proto::consensus::LogEntry;
+use heronfs_proto::consensus::{LogEntry, LogPosition};
 use heronfs_proto::{RingKey, VolumeId};
 use redb::{
     Key, ReadOnlyTable, ReadTransaction, ReadableTable, TableDefinition, TableError,
@@ -22,6 +22,8 @@ const GROUPS: Table<u64> = TableDefinition::new("groups");
 const LOG: Table<(u64, u64)> = TableDefinition::new("log");
 /// By group key.
 const SPARE_COPIES: Table<u64> = TableDefinition::new("spare-copies");
+/// By group key. Release 0.3.0 ignores it, and a record lacks the generations that it has joined.
+const ANCESTRIES: Table<u64> = TableDefinition::new("ancestries");
 /// One record: the reserved group IDs, oldest first.
 const RESERVATIONS: Table<u64> = TableDefinition::new("reservations");
 
@@ -59,6 +61,24 @@ pub(super) fn write_record(transaction: &WriteTransaction, record: &GroupRecord)
 
 pub(super) fn delete_record(transaction: &WriteTransaction, key: RingKey) -> StorageResult {
     transaction.open_table(GROUPS).map_err(convert_error)?.remove(key.0).map_err(convert_error)?;
+    transaction.open_table(ANCESTRIES)?.remove(key.0)?;
+    Ok(())
+}
+
+pub(super) fn read_ancestry(
+    transaction: &ReadTransaction,
+    key: RingKey,
+) -> StorageResult<Vec<LogPosition>> {
+    let Some(table) = open_if_exists(transaction, ANCESTRIES)? else { return Ok(Vec::new()) };
+    Ok(table.get(key.0)?.map(|value| decode_record(value.value())).transpose()?.unwrap_or_default())
+}
+
+pub(super) fn write_ancestry(
+    transaction: &WriteTransaction,
+    key: RingKey,
+    positions: &[LogPosition],
+) -> StorageResult {
+    transaction.open_table(ANCESTRIES)?.insert(key.0, &*encode_record(&positions))?;
     Ok(())
 }
 

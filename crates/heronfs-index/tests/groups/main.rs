@@ -17,6 +17,7 @@ mod overload;
 mod random_faults;
 mod random_lifecycles;
 mod recovery;
+mod restored_voters;
 mod scrub;
 mod slow_disks;
 mod slow_reads;

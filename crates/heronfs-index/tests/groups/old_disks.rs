@@ -118,6 +118,7 @@ fn invite_to_other_groups(cluster: &mut Cluster, sender: usize, peer: usize) {
             wall_time: None,
             timestamps: None,
             epochs: Vec::new(),
+            ancestry: Vec::new(),
         };
         cluster.inject(peer, IndexInput::Message { sender: contact.peer_id, message });
     }

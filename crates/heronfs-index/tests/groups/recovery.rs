@@ -168,6 +168,7 @@ fn sealed_peers_ignore_a_delayed_join_of_the_old_generation() {
             wall_time: None,
             timestamps: None,
             epochs: Vec::new(),
+            ancestry: Vec::new(),
         };
         cluster.inject(peer, IndexInput::Message { sender: leader.peer_id, message });
     }

@@ -70,6 +70,7 @@ fn snapshot_over_a_slow_link_completes_and_repeats_few_pages() {
             wall_time: None,
             timestamps: None,
             epochs: Vec::new(),
+            ancestry: Vec::new(),
         };
         cluster.inject(voters[2], IndexInput::Message { sender: contact.peer_id, message });
     }

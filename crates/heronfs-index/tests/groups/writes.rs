@@ -134,6 +134,7 @@ fn delayed_heartbeat_responses_do_not_confirm_a_read_on_a_deposed_leader() {
             wall_time: None,
             timestamps: None,
             epochs: Vec::new(),
+            ancestry: Vec::new(),
         };
         cluster.inject(leader, IndexInput::Message { sender: contact.peer_id, message });
     }

@@ -156,6 +156,7 @@ mod tests {
             wall_time: None,
             timestamps: None,
             epochs: Vec::new(),
+            ancestry: Vec::new(),
         };
         let sender = remote_network.identity().key_id;
         thread.send_input(IndexInput::Message { sender, message: message.clone() });

@@ -35,6 +35,10 @@ pub struct ConsensusMessage {
     /// It is empty if they are unknown, or there is no log.
     #[serde(default)]
     pub epochs: Vec<u64>,
+    /// Where the sender's log has left each earlier generation, the oldest first, and then where the
+    /// latest one that it has joined starts. It is empty unless [`MessageBody::needs_ancestry`].
+    #[serde(default)]
+    pub ancestry: Vec<LogPosition>,
 }
 
 /// The readings from which two peers compute their round-trip time. They affect only timeouts.
@@ -147,6 +151,11 @@ pub enum MessageBody {
 }
 
 impl MessageBody {
+    /// Returns whether it can lead to the replacement or the deletion of a log.
+    pub fn needs_ancestry(&self) -> bool {
+        matches!(self, Self::Poll(_) | Self::State(_) | Self::Join { .. } | Self::Remove { .. })
+    }
+
     /// Returns whether it is part of a transfer of the state, behind which no heartbeat may wait.
     pub fn is_bulk(&self) -> bool {
         matches!(
@@ -192,6 +201,9 @@ pub struct MemberState {
     /// Whether its state is from an export, and no forced recovery has followed.
     #[serde(default)]
     pub is_imported: bool,
+    /// An applied entry at or after the last request in its log, which only a forced recovery may discard.
+    #[serde(default)]
+    pub last_write: Option<LogPosition>,
 }
 
 /// The kinds of Raft messages that cross the network.

@@ -357,6 +357,7 @@ fn storage_peer_becomes_no_voter_and_removes_none() {
         wall_time: None,
         timestamps: None,
         epochs: Vec::new(),
+        ancestry: Vec::new(),
     });
     let _context = impostor.runtime.enter();
     let (consensus_pool, _) =
