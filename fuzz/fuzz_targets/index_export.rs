@@ -42,6 +42,7 @@ fn build_seed() -> Vec<u8> {
         sequence: 1,
         time: Default::default(),
         record_count: pages.len() as u64,
+        cluster_id: None,
     };
     let mut file = b"heronfs index export 1\n".to_vec();
     for frame in [vec![encode_message(&summary).to_vec()], pages, vec![Vec::new()]].concat() {

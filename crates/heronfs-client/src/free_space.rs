@@ -1,12 +1,12 @@
 //! An estimate of the cluster's usable space: what writes can store until the first is refused.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use heronfs_proto::admin::PeerSummary;
 use heronfs_proto::ring::PeerInfo;
 use heronfs_proto::{Incarnation, MIN_COPIES, PeerId, RingKey};
-use heronfs_replica::{compute_space_weight, get_upload_room_bytes};
+use heronfs_replica::{accepts_uploads, compute_space_weight, get_upload_room_bytes};
 use heronfs_ring::{SWARM_PEERS_PER_SIDE, View, list_swarms};
 
 use crate::{Client, Result};
@@ -23,6 +23,17 @@ impl Client {
     ) -> u64 {
         compute_usable_bytes(peers.into_iter().map(describe_peer), self.parameters().target_copies)
             as u64
+    }
+
+    /// Returns whether every part of a ring of only `peers` has 3 that accept uploads.
+    pub fn can_store_uploads<'a>(peers: impl IntoIterator<Item = &'a PeerSummary>) -> bool {
+        let peers = Vec::from_iter(peers.into_iter().map(describe_peer).filter(|it| !it.retiring));
+        let receivers = peers.iter().filter(|it| accepts_uploads(it.used_bytes, it.capacity_bytes));
+        let receiver_ids = BTreeSet::from_iter(receivers.map(PeerInfo::peer_id));
+        let has_space = |member_ids: &[PeerId]| {
+            member_ids.iter().filter(|id| receiver_ids.contains(id)).count() >= MIN_COPIES.into()
+        };
+        !peers.is_empty() && list_swarms(peers).iter().all(|(_, member_ids)| has_space(member_ids))
     }
 
     /// Like [`Self::estimate_usable_bytes`], with a single request.

@@ -30,6 +30,7 @@ fn build_status(summaries: &[PeerSummary], index: usize) -> PeerStatus {
         version: "stub".to_owned(),
         credential_name: "peer".to_owned(),
         issuer_name: None,
+        kept_logs: Vec::new(),
         uptime_seconds: 0,
         is_view_stable: true,
         neighbors: offsets.map(|offset| summaries[(index + offset) % count].clone()).collect(),

@@ -16,7 +16,7 @@ use heronfs_proto::consensus::{
 use heronfs_proto::control::Response;
 use heronfs_proto::index::{IndexError, IndexRequest};
 use heronfs_proto::ring::PeerInfo;
-use heronfs_proto::{BootTime, Contact, Identity, PeerId, VolumeId};
+use heronfs_proto::{BootTime, Contact, Identity, PeerId, Revocations, VolumeId};
 
 use self::administration::PendingFounderReservation;
 use self::backup::Transfer;
@@ -65,6 +65,7 @@ pub(crate) struct Group {
     has_no_replacement: bool,
     last_deletion_check: BootTime,
     next_copy_check: BootTime,
+    published_revocations: Revocations,
     /// The last status that was output.
     hosting: Option<HostedGroup>,
 }
@@ -90,6 +91,7 @@ impl Group {
             has_no_replacement: false,
             last_deletion_check: host.now,
             next_copy_check: host.now,
+            published_revocations: Revocations::default(),
             hosting: None,
         }
     }
@@ -260,9 +262,19 @@ impl Group {
                 }
                 (Applied::Command { .. }, None) => {}
                 (Applied::GrantRemoval(removal), _) => {
-                    context.host.outputs.push_back(IndexOutput::GrantRemoved(removal));
+                    let revocations =
+                        Revocations { grant_removals: vec![removal], ..Revocations::default() };
+                    context.host.outputs.push_back(IndexOutput::Revoked(revocations));
                 }
             }
+        }
+        let revocations = &self.store().summary().revocations;
+        if *revocations != self.published_revocations {
+            self.published_revocations = revocations.clone();
+            context
+                .host
+                .outputs
+                .push_back(IndexOutput::Revoked(self.published_revocations.clone()));
         }
         let level = &mut context.host.stored_feature_level;
         *level = self.store().summary().feature_level.map_or(*level, |it| it.max(*level));

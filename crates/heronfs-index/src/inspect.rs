@@ -1,13 +1,16 @@
 //! Read-only access to the database of a peer that is not running.
 
+use std::cmp::Ordering;
 use std::collections::BTreeSet;
 
 use heronfs_namespace::StorageError;
-use heronfs_proto::consensus::{Configuration, LogPosition};
+use heronfs_proto::consensus::{Configuration, GroupReport, LogPosition};
 use heronfs_proto::{PeerId, VolumeId};
 
 use crate::IndexStorage;
 use crate::database::read_without_writes;
+use crate::recovery::ancestry::Ancestry;
+use crate::recovery::conflicts::{LogSummary, has_conflict};
 use crate::store::Store;
 
 /// The random IDs in an index database. No other cluster has any of them.
@@ -19,8 +22,50 @@ pub struct StoredIds {
     pub voter_ids: BTreeSet<PeerId>,
     /// Whether it has a log of the root group.
     pub has_root_log: bool,
-    /// The groups of which it has a log, and so may have been a voter when it was last open.
-    pub log_ids: BTreeSet<VolumeId>,
+    /// Its logs. It may have been a voter of their groups when it was last open.
+    pub logs: Vec<StoredLog>,
+}
+
+/// A log in a database that is not open.
+#[derive(Debug)]
+pub struct StoredLog {
+    /// The group.
+    pub group_id: VolumeId,
+    /// The last entry.
+    pub position: LogPosition,
+    last_write: Option<LogPosition>,
+    epochs: Vec<u64>,
+    ancestry: Ancestry,
+}
+
+impl StoredLog {
+    fn new(store: &Store) -> Self {
+        Self {
+            group_id: store.record().group_id,
+            position: store.log().get_last_position(),
+            last_write: store.describe_state().last_write,
+            epochs: store.epochs().to_vec(),
+            ancestry: store.ancestry().clone(),
+        }
+    }
+
+    /// Returns whether the log of the leader with `report` has the writes of this one, or an
+    /// administrator has confirmed their loss.
+    pub fn is_replaced_by(&self, report: &GroupReport) -> bool {
+        let Self { position, last_write, ref epochs, ref ancestry, .. } = *self;
+        let own = LogSummary { epochs, ancestry, position: Some(position), last_write };
+        let current = LogSummary {
+            epochs: &report.epochs,
+            ancestry: &Ancestry(report.ancestry.as_slice().into()),
+            position: Some(report.last_position),
+            last_write: None,
+        };
+        let is_superseded = report.epochs.last() != epochs.last();
+        last_write <= current.position
+            && !has_conflict(epochs, &report.epochs, Ordering::Less)
+            && !current.lacks_write_of(&own)
+            && !(is_superseded && report.awaits_confirmation)
+    }
 }
 
 /// Reads the IDs in `storage`, if that exists, and leaves it unchanged.
@@ -34,7 +79,7 @@ pub fn read_stored_ids(storage: &dyn IndexStorage) -> Result<StoredIds, StorageE
             let configuration = store.get_last_configuration().or(store.get_removal());
             let voters = configuration.into_iter().flat_map(Configuration::list_voters);
             ids.voter_ids.extend(voters.map(|(_, contact)| contact.peer_id));
-            ids.log_ids.extend(store.has_log().then_some(store.record().group_id));
+            ids.logs.extend(store.has_log().then(|| StoredLog::new(&store)));
             if !store.is_root() {
                 ids.volume_ids.insert(store.record().group_id);
             } else if store.has_log() {

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use heronfs_proto::admin::IndexCondition;
+use heronfs_proto::admin::{IndexCondition, KeptLog};
 use heronfs_proto::consensus::{Availability, ConsensusMessage, GroupRequest};
 use heronfs_proto::control::Response;
 use heronfs_proto::index::IndexRequest;
 use heronfs_proto::ring::PeerInfo;
 use heronfs_proto::{
-    BootTime, ChunkSize, Contact, GrantRemoval, Identity, PeerId, RingKey, VolumeId,
+    BootTime, ChunkSize, Contact, Identity, PeerId, Revocations, RingKey, VolumeId,
 };
 
 /// The settings of an [`crate::IndexService`].
@@ -114,9 +114,10 @@ pub enum IndexOutput {
     Hosting { group: RingKey, status: Option<HostedGroup> },
     /// After [`Availability::Leaving`]: every role that another peer can take is handed over.
     HandoverComplete,
-    /// A committed command has reduced a grant. Each voter publishes that, so that holders learn it
-    /// even if the administrator's command ends after its commit.
-    GrantRemoved(GrantRemoval),
+    /// A committed command has reduced a grant, or the state of the root group has these names and
+    /// machines. Each voter enforces and publishes that, so that peers learn it even if the
+    /// administrator's command ends after its commit, or the state is from an export.
+    Revoked(Revocations),
     /// The result of [`IndexInput::StartScrub`].
     ScrubFinished(IndexCondition),
     /// The status has changed, or [`IndexInput::SetAvailability`] was applied.
@@ -134,6 +135,8 @@ pub struct IndexStatus {
     /// Whether the database can be wiped: the service has received [`Availability::Retiring`], so
     /// it accepts no new role, and `group_count` is 0.
     pub is_retired: bool,
+    /// The logs of a storage peer, which runs no service.
+    pub kept_logs: Vec<KeptLog>,
 }
 
 /// A group in which this peer is a voter.

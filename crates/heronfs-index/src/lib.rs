@@ -31,7 +31,7 @@ mod store;
 pub use backend::{FileStorage, IndexFile, IndexStorage, MemoryStorage, SalvageError};
 pub use database::{DatabaseJob, MAX_DATABASE_JOB_COUNT};
 pub use disk_job::DiskJob;
-pub use inspect::{StoredIds, export_stored_states, read_stored_ids};
+pub use inspect::{StoredIds, StoredLog, export_stored_states, read_stored_ids};
 pub use interface::*;
 pub use recovery::quorum::{
     QuorumReply, QuorumRule, TOLERATED_DISK_COUNT, has_recovery_quorum, match_replies,

@@ -305,7 +305,7 @@ impl IndexService {
             tracing::error!("{failure}");
         }
         let failure = self.failure.as_deref().or(disk_failure).map(str::to_owned);
-        let status = IndexStatus { group_count, failure, is_retired };
+        let status = IndexStatus { group_count, failure, is_retired, kept_logs: Vec::new() };
         (self.status.as_ref() != Some(&status)).then(|| self.status.insert(status).clone())
     }
 

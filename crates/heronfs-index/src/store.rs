@@ -207,6 +207,11 @@ impl Store {
         &self.epochs
     }
 
+    /// Returns whether the log has a forced recovery of a volume, and no applied confirmation of it.
+    pub(crate) fn awaits_confirmation(&self) -> bool {
+        !self.is_root() && (self.summary.is_reclaim_suspended || self.epochs != self.summary.epochs)
+    }
+
     pub(crate) fn ancestry(&self) -> &Ancestry {
         &self.ancestry
     }

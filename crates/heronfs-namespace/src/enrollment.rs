@@ -117,10 +117,13 @@ impl<T: Table> State<T> {
                 })?)
             }
             EnrollmentQuery::ListRevokedMachines => {
-                let words = self.list_values(build_revoked_prefix())?;
-                EnrollmentReply::RevokedMachines(MachineSet::from_words(words))
+                EnrollmentReply::RevokedMachines(self.list_revoked_machines()?)
             }
         })
+    }
+
+    pub fn list_revoked_machines(&self) -> Result<MachineSet, StorageError> {
+        Ok(MachineSet::from_words(self.list_values(build_revoked_prefix())?))
     }
 
     /// Fails if a machine that is not revoked has `name`.

@@ -3,8 +3,11 @@
 use std::collections::BTreeSet;
 
 use heronfs_proto::{Epochs, VolumeId};
+use redb::ReadTransaction;
 use serde::{Deserialize, Serialize};
 
+use crate::Namespace;
+use crate::error::StorageError;
 use crate::state::{State, Table};
 
 /// Which blobs of one epoch a state accounts for. It is stored as the value of [`u64::from`].
@@ -27,6 +30,16 @@ impl From<EpochBlobs> for u64 {
 impl From<u64> for EpochBlobs {
     fn from(count: u64) -> Self {
         if count == u64::MAX { Self::Superseded } else { Self::Allocated(count) }
+    }
+}
+
+impl Namespace {
+    /// Returns whether a forced recovery has not been confirmed.
+    pub fn is_reclaim_suspended(
+        &self,
+        transaction: &ReadTransaction,
+    ) -> Result<bool, StorageError> {
+        Ok(self.load_state(transaction)?.header.is_reclaim_suspended)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use heronfs_proto::index::{IndexError, MAX_REVOCATIONS, Page, VolumeRecord};
 use heronfs_proto::path::Name;
-use heronfs_proto::{Contact, FeatureLevel, Identity, RingKey, Role, VolumeId};
+use heronfs_proto::{Contact, FeatureLevel, Identity, Revocations, RingKey, Role, VolumeId};
 use redb::ReadTransaction;
 
 use crate::access::VolumeOwners;
@@ -11,7 +11,7 @@ use crate::keys;
 use crate::listing::collect_page;
 use crate::state::{State, Table, WritableState};
 use crate::validation::validate_credential_name;
-use crate::{Namespace, ReplayRules};
+use crate::{Genesis, Namespace, ReplayRules};
 
 /// Bounds a record; a group has at most 9 voters.
 const MAX_FOUNDING_VOTERS: u64 = 32;
@@ -24,6 +24,20 @@ impl Namespace {
     ) -> Result<FeatureLevel, StorageError> {
         let state = self.load_state(transaction)?;
         Ok(state.get_feature_level()?.max(state.header.min_rules.get_level()))
+    }
+
+    /// Returns the revoked names and machines. The state of a volume has none.
+    pub fn list_revocations(
+        &self,
+        transaction: &ReadTransaction,
+    ) -> Result<Revocations, StorageError> {
+        let state = self.load_state(transaction)?;
+        if state.header.genesis != Genesis::Root {
+            return Ok(Revocations::default());
+        }
+        let (names, machines) =
+            (state.list_values(keys::revocations())?, state.list_revoked_machines()?);
+        Ok(Revocations { names, machines, ..Revocations::default() })
     }
 }
 

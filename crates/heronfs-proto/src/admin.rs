@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::consensus::LogPosition;
 use crate::{AvailabilityTier, Contact, Incarnation, PeerId, RingKey, RingPositions, SegmentId};
 
 /// The number of buckets in [`PeerStatus::copy_histogram`].
@@ -135,6 +136,18 @@ pub struct PeerStatus {
     /// For an enrolled machine, the name of the fleet credential that has issued its certificate.
     #[serde(default)]
     pub issuer_name: Option<String>,
+    /// The index logs that it has from before it became a storage peer.
+    #[serde(default)]
+    pub kept_logs: Vec<KeptLog>,
+}
+
+/// The log of an index group on a storage peer, where it takes part in no recovery.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeptLog {
+    /// The key of the group.
+    pub group: RingKey,
+    /// The last entry.
+    pub position: LogPosition,
 }
 
 /// The progress of the latest requested scrub.

@@ -147,10 +147,26 @@ impl Run {
             self.wait_up_to(20 * SECOND);
             self.apply_to_each(others, Simulation::start_peer);
             self.simulation.advance_time(30 * SECOND);
+            self.resolve_conflict(&voters[..restored_count]);
             if self.simulation.list_voters(self.group()).iter().any(|id| !voters.contains(id)) {
                 break;
             }
         }
+    }
+
+    /// If a voter with the lost log has stopped the index, selects the log of `restored_voters`.
+    fn resolve_conflict(&mut self, restored_voters: &[HostId]) {
+        if self.simulation.find_leader(self.group()).is_some() {
+            return;
+        }
+        let mut others = self.simulation.list_voters(self.group());
+        others.retain(|host_id| !restored_voters.contains(host_id));
+        self.apply_to_each(&others, Simulation::power_off);
+        self.simulation.advance_time(15 * SECOND);
+        let client = self.simulation.add_client();
+        self.simulation.force_recovery(client, restored_voters[0], self.group());
+        self.apply_to_each(&others, Simulation::start_peer);
+        self.simulation.advance_time(30 * SECOND);
     }
 
     /// The minority shares chunks and commits a pending upload, and the majority declares them dead.

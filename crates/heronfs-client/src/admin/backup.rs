@@ -40,6 +40,8 @@ impl Client {
         let transfer_id = rand::random();
         let (source, (summary, mut data, mut next)) =
             self.start_export(volume.map_or(Group::Root, Group::from), key, transfer_id).await?;
+        let summary =
+            ExportSummary { cluster_id: Some(self.network().credential().cluster_id()), ..summary };
         let wrap_error = |cause| Error::from_io("cannot write the export", cause);
         write_header(&mut output, &summary).map_err(wrap_error)?;
         loop {
@@ -96,16 +98,24 @@ impl Client {
     /// Restores the index in `export`, whose reads may block, by a forced recovery. For administrators.
     ///
     /// It changes nothing if the index has a quorum, or a reachable peer has a later state. The reclaim
-    /// of older blobs stays suspended until `Mutation::ConfirmRecovery`. A repeat completes an
+    /// of older blobs stays suspended until [`Self::confirm_recovery`]. A repeat completes an
     /// interrupted import.
     pub async fn import_index(&self, export: ExportReader<impl Read>) -> Result<RecoveryOutcome> {
         self.require_admin_role()?;
         let summary = export.summary().clone();
         let key = summary.group_id.ring_key();
+        let own_id = self.network().credential().cluster_id();
+        if let Some(cluster_id) = summary.cluster_id.as_ref().filter(|id| **id != own_id) {
+            return Err(Error::InvalidArgument(format!(
+                "the export is of cluster {cluster_id}, but the credential is of cluster {own_id}"
+            )));
+        }
         if self.check_quorum(key).await.is_ok() {
+            self.register_recovered_volumes(key).await?;
             return Ok(RecoveryOutcome::NotRequired);
         }
         self.check_not_deleted(&summary).await?;
+        self.check_kept_logs(key, Some(summary.position)).await?;
         let members = self.list_stored_members(key).await?;
         match members.into_iter().max_by_key(|(_, report)| report.last_position) {
             Some((peer, report)) if report.last_position > summary.position => {
@@ -118,9 +128,10 @@ impl Client {
             Some((_, report)) if report.last_position == summary.position => {}
             _ => self.send_export(export).await?,
         }
-        let outcome = self.force_recovery(key).await?;
+        let outcome = self.request_forced_recovery(key).await?;
         // This waits until the group has grown to enough voters for a write.
         self.query(Group::Key(key), Query::GetSequence).await?;
+        self.register_recovered_volumes(key).await?;
         Ok(outcome)
     }
 

@@ -109,6 +109,7 @@ mod tests {
             sequence: 1,
             time: Default::default(),
             record_count: 2,
+            cluster_id: None,
         };
         let mut file = Vec::new();
         write_header(&mut file, &summary).unwrap();

@@ -79,7 +79,12 @@ impl Client {
         };
         match record {
             Some(record) if !record.is_founded => self.complete_creation(record).await,
-            _ => Err(IndexError::AlreadyExists(format!("/{name}")).into()),
+            record => {
+                if record.is_none() {
+                    self.register_running_volume(RingKey::from_volume_name(name.as_str())).await?;
+                }
+                Err(IndexError::AlreadyExists(format!("/{name}")).into())
+            }
         }
     }
 

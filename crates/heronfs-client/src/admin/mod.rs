@@ -11,6 +11,7 @@ mod founding;
 mod fsck;
 mod peers;
 mod recovery;
+mod registration;
 mod upgrade;
 mod volumes;
 

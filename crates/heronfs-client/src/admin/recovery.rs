@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 use std::time::SystemTime;
 
 use futures::future::join_all;
+use heronfs_proto::admin::KeptLog;
 use heronfs_proto::consensus::{
-    Generation, GroupReport, GroupRequest, GroupResponse, MIN_VOTER_COUNT,
+    Generation, GroupReport, GroupRequest, GroupResponse, LogPosition, MIN_VOTER_COUNT,
 };
 use heronfs_proto::control::{Answer, Subject};
-use heronfs_proto::index::Query;
+use heronfs_proto::index::{Mutation, Query};
+use heronfs_proto::path::Name;
 use heronfs_proto::{BootTime, Contact, RingKey};
 use heronfs_routing::Group;
 use tokio::time::sleep;
@@ -80,9 +82,43 @@ impl Client {
     /// Restarts the group `key` from the best reachable log, unless it has or regains a quorum.
     ///
     /// Acknowledged writes can be lost. The reclaim of older blobs stays suspended until
-    /// `Mutation::ConfirmRecovery`.
+    /// [`Self::confirm_recovery`]. It is refused while a live storage peer keeps a later log.
     pub async fn force_recovery(&self, key: RingKey) -> Result<RecoveryOutcome> {
         self.require_admin_role()?;
+        let members = self.list_stored_members(key).await?.into_iter();
+        self.check_kept_logs(key, members.map(|(_, report)| report.last_position).max()).await?;
+        let outcome = self.request_forced_recovery(key).await?;
+        self.register_recovered_volumes(key).await?;
+        Ok(outcome)
+    }
+
+    /// Accepts the result of a forced recovery of `volume`, and resumes the reclaim of older blobs.
+    pub async fn confirm_recovery(&self, volume: &Name) -> Result<()> {
+        self.mutate(volume, Mutation::ConfirmRecovery).await?;
+        self.register_recovered_volumes(RingKey::from_volume_name(volume.as_str())).await
+    }
+
+    /// Fails if the group `key` has no quorum, and a live storage peer keeps a log of it that is later
+    /// than `position`. No recovery polls such a peer.
+    pub(super) async fn check_kept_logs(
+        &self,
+        key: RingKey,
+        position: Option<LogPosition>,
+    ) -> Result<()> {
+        let mut peers = self.crawl_ring().await?.peers;
+        let is_later = |log: &KeptLog| log.group == key && Some(log.position) > position;
+        peers.retain(|peer| peer.kept_logs.iter().any(is_later));
+        if peers.is_empty() || self.check_quorum(key).await.is_ok() {
+            return Ok(());
+        }
+        let addresses = Vec::from_iter(peers.iter().map(|peer| peer.summary.contact.address));
+        Err(Error::InvalidArgument(format!(
+            "the storage peers {addresses:?} keep a later state of the index; install peer.pem on \
+             them again to continue from that, or stop them to continue without it"
+        )))
+    }
+
+    pub(super) async fn request_forced_recovery(&self, key: RingKey) -> Result<RecoveryOutcome> {
         let deadline = BootTime::now() + self.timeout();
         let mut redirect = None;
         loop {
@@ -154,7 +190,7 @@ fn select_proposer(members: Vec<(Contact, GroupReport)>) -> Option<Contact> {
 #[cfg(test)]
 mod tests {
     use heronfs_proto::PeerId;
-    use heronfs_proto::consensus::{LogPosition, MemberId};
+    use heronfs_proto::consensus::MemberId;
 
     use super::*;
 
@@ -165,6 +201,9 @@ mod tests {
             leader: leader.map(PeerId),
             last_position: LogPosition { term: 1, index: 5 },
             applied_index: 5,
+            epochs: Vec::new(),
+            ancestry: Vec::new(),
+            awaits_confirmation: false,
         };
         (Contact { peer_id: PeerId(number), address: ([127, 0, 0, 1], 1).into() }, report)
     }

@@ -136,8 +136,15 @@ impl Group {
                 let StateSummary { time, record_count, .. } =
                     StateSummary::read(&transaction, &namespace, position.index)?;
                 let (name, sequence) = namespace.get_name_and_sequence(&transaction)?;
-                let summary =
-                    ExportSummary { group_id, name, position, sequence, time, record_count };
+                let summary = ExportSummary {
+                    group_id,
+                    name,
+                    position,
+                    sequence,
+                    time,
+                    record_count,
+                    cluster_id: None,
+                };
                 ExportedState { transaction, namespace, summary }.read_page(&[])
             })
         } else if let Some(Progress::Export(state)) = self.take_progress(transfer_id) {

@@ -3,7 +3,7 @@
 use heronfs_namespace::{Changes, Command, Effects, Namespace};
 use heronfs_proto::consensus::LogEntry;
 use heronfs_proto::index::{IndexResponse, UnixTime};
-use heronfs_proto::{FeatureLevel, GrantRemoval};
+use heronfs_proto::{FeatureLevel, GrantRemoval, Revocations};
 use redb::{ReadTransaction, ReadableTableMetadata, WriteTransaction};
 
 use crate::database::{RawTable, StorageResult};
@@ -19,6 +19,9 @@ pub(crate) struct StateSummary {
     /// The level that it shows to be finalized.
     pub(crate) feature_level: Option<FeatureLevel>,
     pub(super) epochs: Vec<u64>,
+    pub(super) is_reclaim_suspended: bool,
+    /// The names and the machines that the root group has recorded.
+    pub(crate) revocations: Revocations,
 }
 
 impl StateSummary {
@@ -33,6 +36,8 @@ impl StateSummary {
             record_count: transaction.open_table(RawTable::new(namespace.table_name()))?.len()?,
             feature_level: Some(namespace.get_finalized_level(transaction)?),
             epochs: namespace.list_epochs(transaction)?,
+            is_reclaim_suspended: namespace.is_reclaim_suspended(transaction)?,
+            revocations: namespace.list_revocations(transaction)?,
         })
     }
 }

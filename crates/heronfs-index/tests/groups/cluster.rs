@@ -432,7 +432,7 @@ impl Cluster {
             }
             IndexOutput::Hosting { status, .. } => self.peers[source].hosting = status,
             IndexOutput::Status(status) => self.peers[source].status = status,
-            IndexOutput::GrantRemoved(_) => {}
+            IndexOutput::Revoked(_) => {}
             IndexOutput::HandoverComplete => self.peers[source].is_handover_complete = true,
             IndexOutput::ScrubFinished(condition) => {
                 self.peers[source].index_condition = Some(condition)

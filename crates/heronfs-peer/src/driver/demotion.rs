@@ -8,12 +8,13 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use heronfs_index::{FileStorage, IndexOutput, IndexStatus, read_stored_ids};
+use heronfs_index::{FileStorage, IndexOutput, IndexStatus, StoredLog, read_stored_ids};
 use heronfs_net::{CallDriver, ControlPool, MACHINE_CERTIFICATE_FILE_NAME};
+use heronfs_proto::admin::KeptLog;
 use heronfs_proto::consensus::{GroupRequest, GroupResponse};
 use heronfs_proto::control::{Request, Response};
 use heronfs_proto::index::{IndexRequest, Query, Reply};
-use heronfs_proto::{BootTime, Contact, VolumeId};
+use heronfs_proto::{BootTime, Contact};
 use heronfs_routing::{Group, IndexCall, Router};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
@@ -63,31 +64,31 @@ impl Demotion {
 
     async fn remove_database(&self) {
         let storage = FileStorage::new(self.data_directory.join(INDEX_FILE));
-        let mut group_ids = match spawn_blocking(move || read_stored_ids(&storage)).await {
-            Ok(Ok(ids)) => Vec::from_iter(ids.log_ids),
+        let mut logs = match spawn_blocking(move || read_stored_ids(&storage)).await {
+            Ok(Ok(ids)) => ids.logs,
             Ok(Err(error)) => {
                 let warning = format!(
                     "this storage peer has an index database that it cannot read; delete \
                      DATA_DIR/{INDEX_FILE_PREFIX}* once every index has its quorum ({error})"
                 );
-                return self.report_database(1, Some(warning)).await;
+                return self.report_database(1, &[], Some(warning)).await;
             }
             Err(_) => return,
         };
         let mut delay = MIN_CHECK_DELAY;
-        while !group_ids.is_empty() {
+        while !logs.is_empty() {
             let warning = format!(
                 "this storage peer keeps the logs of {} index groups that have not replaced it as a \
-                 voter; if an index has lost its quorum, install peer.pem here again until it votes \
-                 in none",
-                group_ids.len()
+                 voter, or whose recovery is not confirmed; if an index has lost its quorum, install \
+                 peer.pem here again until it votes in none",
+                logs.len()
             );
-            self.report_database(group_ids.len() as u64, Some(warning)).await;
+            self.report_database(logs.len() as u64, &logs, Some(warning)).await;
             sleep(delay).await;
             delay = MAX_CHECK_DELAY.min(2 * delay);
-            for group_id in std::mem::take(&mut group_ids) {
-                if !self.is_log_obsolete(group_id).await {
-                    group_ids.push(group_id);
+            for log in std::mem::take(&mut logs) {
+                if !self.is_log_obsolete(&log).await {
+                    logs.push(log);
                 }
             }
         }
@@ -95,19 +96,24 @@ impl Demotion {
         let result = spawn_blocking(move || remove_index_files(&directory)).await;
         let error = result.ok().and_then(Result::err);
         let warning = error.map(|error| format!("cannot delete the index database: {error}"));
-        self.report_database(0, warning).await;
+        self.report_database(0, &[], warning).await;
     }
 
-    async fn report_database(&self, group_count: u64, failure: Option<String>) {
-        let status = IndexStatus { group_count: Some(group_count), failure, is_retired: false };
+    async fn report_database(&self, group_count: u64, logs: &[StoredLog], failure: Option<String>) {
+        let describe_log =
+            |log: &StoredLog| KeptLog { group: log.group_id.ring_key(), position: log.position };
+        let kept_logs = logs.iter().map(describe_log).collect();
+        let status =
+            IndexStatus { group_count: Some(group_count), failure, is_retired: false, kept_logs };
         self.core.send_input(PeerInput::Index(IndexOutput::Status(status))).await;
     }
 
-    /// Returns whether the group has a quorum and no member on this peer, or is deleted.
-    async fn is_log_obsolete(&self, group_id: VolumeId) -> bool {
+    /// Returns whether the group has a quorum that needs neither `log` nor this peer, or is deleted.
+    async fn is_log_obsolete(&self, log: &StoredLog) -> bool {
+        let group_id = log.group_id;
         if self.run_query(group_id.into(), Query::GetSequence).await.is_some() {
             for voter in self.routes.1.list_voters(group_id.ring_key()) {
-                if self.has_leader_removed_peer(voter, group_id).await {
+                if self.has_leader_removed_peer(voter, log).await {
                     return true;
                 }
             }
@@ -117,12 +123,13 @@ impl Demotion {
     }
 
     /// Another member than the leader may have a configuration from before this peer joined.
-    async fn has_leader_removed_peer(&self, voter: Contact, group_id: VolumeId) -> bool {
-        let (pool, request) = (&self.routes.0, GroupRequest::GetStatus(group_id.ring_key()));
+    async fn has_leader_removed_peer(&self, voter: Contact, log: &StoredLog) -> bool {
+        let (pool, request) = (&self.routes.0, GroupRequest::GetStatus(log.group_id.ring_key()));
         let result = timeout(CALL_TIMEOUT, pool.call(voter, Request::Group(request))).await;
         let Ok(Ok(Response::Group(GroupResponse::Status(report)))) = result else { return false };
-        let (configuration, local_id) = (report.configuration, pool.network().identity().key_id);
+        let (configuration, local_id) = (&report.configuration, pool.network().identity().key_id);
         report.leader == Some(voter.peer_id)
+            && log.is_replaced_by(&report)
             && configuration.position.index <= report.applied_index
             && configuration.list_members().all(|(_, member)| member.peer_id != local_id)
     }

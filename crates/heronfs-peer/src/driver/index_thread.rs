@@ -16,7 +16,7 @@ use heronfs_index::{
 };
 use heronfs_net::ControlPool;
 use heronfs_proto::control::PeerMessage;
-use heronfs_proto::{BootTime, FeatureLevel, Revocations};
+use heronfs_proto::{BootTime, FeatureLevel};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
@@ -213,11 +213,8 @@ async fn run_service(
             service.handle_timeout(now, SystemTime::now().into());
         }
         while let Some(output) = service.poll_output() {
-            if let IndexOutput::GrantRemoved(removal) = output {
-                network.add_revocations(Revocations {
-                    grant_removals: vec![removal],
-                    ..Revocations::default()
-                });
+            if let IndexOutput::Revoked(revocations) = output {
+                network.add_revocations(revocations);
             } else if let IndexOutput::Send { to, message } = output {
                 // Its quorum supports level 2, and no peer that does not may receive its commands.
                 if service.has_led() {

@@ -98,7 +98,7 @@ impl PeerCore {
                 self.update_hosted_group(now, group, status);
             }
             // The driver has the revocation list.
-            IndexOutput::GrantRemoved(_) => {}
+            IndexOutput::Revoked(_) => {}
             IndexOutput::HandoverComplete => self.index.is_handover_complete = true,
             IndexOutput::ScrubFinished(condition) => self.index.condition = Some(condition),
             IndexOutput::Status(status) => self.index.status = status,

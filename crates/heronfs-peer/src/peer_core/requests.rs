@@ -102,6 +102,7 @@ impl PeerCore {
                 // A group's key, which is also part of each segment's ID, is the hash of a name.
                 if identity.role == Role::User {
                     status.groups.iter_mut().for_each(|it| it.group = RingKey(0));
+                    status.kept_logs.clear();
                     let segments = status.segments_at_risk.iter_mut();
                     segments.for_each(|it| it.segment_id.blob_id.volume_id = VolumeId(0));
                 }

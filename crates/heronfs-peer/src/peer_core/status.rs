@@ -54,6 +54,7 @@ impl PeerCore {
             version: env!("CARGO_PKG_VERSION").to_owned(),
             credential_name: String::new(),
             issuer_name: None,
+            kept_logs: self.index.status.kept_logs.clone(),
             uptime_seconds: (now - self.started_at).as_secs(),
             is_view_stable: view.is_view_stable(),
             neighbors: neighbors.map(|peer| summarize_peer(peer)).collect(),

@@ -48,6 +48,9 @@ pub struct ExportSummary {
     pub time: UnixTime,
     /// The number of its records.
     pub record_count: u64,
+    /// The cluster, which the client adds to its file. An export of release 0.3.0 names none.
+    #[serde(default)]
+    pub cluster_id: Option<String>,
 }
 
 impl ExportSummary {
@@ -200,4 +203,13 @@ pub struct GroupReport {
     pub last_position: LogPosition,
     /// The index of the last entry that it has applied.
     pub applied_index: u64,
+    /// The value of [`super::ConsensusMessage::epochs`].
+    #[serde(default)]
+    pub epochs: Vec<u64>,
+    /// The value of [`super::ConsensusMessage::ancestry`].
+    #[serde(default)]
+    pub ancestry: Vec<LogPosition>,
+    /// Whether the forced recovery of a volume awaits its confirmation.
+    #[serde(default)]
+    pub awaits_confirmation: bool,
 }

@@ -6,8 +6,8 @@ use std::pin::pin;
 use clap::Args;
 use futures::{StreamExt, TryStreamExt, stream};
 use heronfs_client::{Client, Error, ErrorKind, FileHealth, FsckSummary, Group};
-use heronfs_proto::MIN_COPIES;
 use heronfs_proto::path::{Name, RemotePath};
+use heronfs_proto::{MIN_COPIES, Role};
 use serde_json::json;
 
 use super::fsck_outage::{Outage, OutageArguments};
@@ -45,8 +45,8 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
         check.check_tree(&client, remote).await?;
     } else {
         check.check_index(&client, "").await?;
-        for volume in client.list_volumes().try_collect::<Vec<_>>().await? {
-            let root = RemotePath::from_volume(volume.name);
+        for name in list_all_volumes(&client).await? {
+            let root = RemotePath::from_volume(name);
             let previous_file_count = check.summary.file_count;
             let Err(error) = check.check_tree(&client, &root).await else { continue };
             match error.downcast_ref().map(Error::kind) {
@@ -66,6 +66,9 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
     }
     let refusing_index_count = check.report_write_refusals(&client, remote.is_none()).await;
     let affected_index_count = check.outage.as_ref().map_or(0, Outage::count_affected_indexes);
+    let lacks_space = check.outage.as_ref().is_some_and(|outage| outage.lacks_space);
+    // An index that refuses writes now does so without those peers too.
+    let refusal_count = if check.outage.is_some() { refusing_index_count as u64 } else { 0 };
     let problems = [
         (
             check.finish(refusing_index_count)?.unreadable_file_count,
@@ -73,10 +76,31 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
         ),
         (unavailable_volume_count, "volumes do not answer".to_owned()),
         (affected_index_count, "indexes would be unavailable or read-only".to_owned()),
+        (refusal_count, "indexes accept no writes now".to_owned()),
     ];
     let problems = problems.iter().filter(|(count, _)| *count > 0);
-    let causes = Vec::from_iter(problems.map(|(count, text)| format!("{count} {text}")));
+    let mut causes = Vec::from_iter(problems.map(|(count, text)| format!("{count} {text}")));
+    causes.extend(lacks_space.then(|| {
+        format!(
+            "writes would fail, because fewer than {MIN_COPIES} remaining peers have free space in \
+             a part of the ring"
+        )
+    }));
     if causes.is_empty() { Ok(()) } else { Err(Error::Unavailable(causes.join(", ")).into()) }
+}
+
+/// A root index that has returned to an earlier state lacks the later volumes.
+async fn list_all_volumes(client: &Client) -> Result<Vec<Name>, Error> {
+    let mut names: Vec<_> = client.list_volumes().map_ok(|it| it.name).try_collect().await?;
+    if client.network().identity().role == Role::Admin {
+        for name in client.find_unlisted_volumes(&names).await? {
+            print_message(format_args!(
+                "the root index does not list /{name}; `heronfs volume recover / --force` adds it"
+            ));
+            names.push(name);
+        }
+    }
+    Ok(names)
 }
 
 struct Check {

@@ -28,6 +28,8 @@ pub struct OutageArguments {
 pub struct Outage {
     arguments: OutageArguments,
     remaining_peer_ids: Arc<BTreeSet<PeerId>>,
+    /// Whether a part of the remaining ring would have too few peers that accept uploads.
+    pub lacks_space: bool,
     /// The checked indexes that would answer no request.
     unavailable_index_count: u64,
     /// The checked indexes that would answer reads and refuse writes.
@@ -61,7 +63,11 @@ impl Outage {
             return Err(UsageError(cause.to_owned()).into());
         }
         peers.retain(|_, peer| !excluded_zones.contains(&peer.zone));
+        // The summary of a peer that does not answer is its neighbors' memory.
+        let responsive_peers = crawl.peers.iter().map(|status| &status.summary);
+        let receivers = responsive_peers.filter(|it| peers.contains_key(&it.contact.peer_id));
         Ok(Some(Self {
+            lacks_space: !Client::can_store_uploads(receivers),
             remaining_peer_ids: Arc::new(peers.into_keys().collect()),
             arguments,
             unavailable_index_count: 0,
@@ -95,6 +101,7 @@ impl Outage {
         record["remaining_peer_count"] = self.remaining_peer_ids.len().into();
         record["unavailable_index_count"] = (*unavailable_index_count).into();
         record["read_only_index_count"] = (*read_only_index_count).into();
+        record["lacks_space"] = self.lacks_space.into();
         let habits = arguments.only_always_on.then_some("the peers that are not always on");
         let excluded = arguments.excluded_zones.iter().map(String::as_str).chain(habits);
         *text = format!(

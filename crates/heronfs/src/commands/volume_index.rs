@@ -4,7 +4,6 @@ use std::fmt::Write;
 
 use clap::{ArgGroup, Args};
 use heronfs_client::{MemberStatus, RecoveryOutcome};
-use heronfs_proto::index::Mutation;
 use heronfs_proto::path::{Name, PathError};
 use heronfs_proto::{Contact, RingKey, Role};
 use serde_json::{Value, json};
@@ -104,7 +103,7 @@ pub async fn recover(arguments: RecoverArguments, context: &Context) -> anyhow::
             .0
             .as_ref()
             .ok_or_else(|| UsageError("the root index has no reclaim to resume".to_owned()))?;
-        context.connect().await?.mutate(volume, Mutation::ConfirmRecovery).await?;
+        context.connect().await?.confirm_recovery(volume).await?;
         let record = json!({"volume": name, "is_reclaim_suspended": false});
         return Ok(context.print_record(&record, format_args!("/{name} reclaims space again."))?);
     }

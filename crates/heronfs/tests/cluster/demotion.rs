@@ -47,12 +47,12 @@ fn wait_for_totals(cluster: &LocalCluster, field: &str, expected: Value) {
     });
 }
 
-fn has_index_files(peer: &LocalPeer) -> bool {
+pub fn has_index_files(peer: &LocalPeer) -> bool {
     let mut entries = fs::read_dir(peer.data_directory()).unwrap().flatten();
     entries.any(|entry| entry.file_name().to_string_lossy().starts_with("index"))
 }
 
-fn wait_for_deleted_databases(cluster: &LocalCluster) {
+pub fn wait_for_deleted_databases(cluster: &LocalCluster) {
     for peer in cluster.peers().iter().filter(|peer| peer.is_enrolled()) {
         wait_until(|| (!has_index_files(peer)).then_some(()).ok_or(peer.address().to_string()));
     }
@@ -160,15 +160,12 @@ fn cluster_of_the_previous_release_migrates_alike() {
     check_migration(Path::new(&std::env::var_os("HERONFS_PREVIOUS_BINARY").unwrap()), peer_count);
 }
 
-#[test]
-fn voters_that_lose_the_fleet_credential_too_early_keep_their_logs_until_it_is_restored() {
-    let cluster = TestCluster::start(9);
-    cluster.put("/data/file", b"content");
+/// Stops the peers at `demoted`, which start as storage peers the next time.
+pub fn demote_without_handover(cluster: &TestCluster, demoted: &[usize]) {
     // They enroll in copies of their directories, so that they hand over nothing before the restart.
-    let demoted = Vec::from_iter(3..9);
     let token = cluster.run(&["credential", "token", "--uses=6"]).expect_success();
     let seed_option = format!("--seed={}", cluster.peers()[0].address());
-    for &index in &demoted {
+    for &index in demoted {
         let directory = cluster.get_local_path(format!("copy-{index}"));
         fs::create_dir(&directory).unwrap();
         fs::copy(
@@ -181,11 +178,19 @@ fn voters_that_lose_the_fleet_credential_too_early_keep_their_logs_until_it_is_r
         let arguments = ["enroll", "--token-file=-", &seed_option, &options[0], &options[1]];
         cluster.run_with_input(&arguments, &token).expect_success();
     }
-    cluster.kill_peers(&demoted);
-    for &index in &demoted {
+    cluster.kill_peers(demoted);
+    for &index in demoted {
         let source = cluster.get_local_path(format!("copy-{index}/machine.pem"));
         fs::copy(source, cluster.peers()[index].data_directory().join("machine.pem")).unwrap();
     }
+}
+
+#[test]
+fn voters_that_lose_the_fleet_credential_too_early_keep_their_logs_until_it_is_restored() {
+    let cluster = TestCluster::start(9);
+    cluster.put("/data/file", b"content");
+    let demoted = Vec::from_iter(3..9);
+    demote_without_handover(&cluster, &demoted);
     cluster.restart_peers(&demoted).unwrap();
 
     cluster.run(&["cat", "/data/file", "--timeout=2s"]).expect_failure(UNAVAILABLE, "index");

@@ -7,12 +7,16 @@ use age::secrecy::ExposeSecret;
 use age::x25519::Identity;
 use heronfs_client::ExportReader;
 use heronfs_proto::BlobId;
+use heronfs_proto::consensus::{GroupRequest, ImportPage, RecordPage};
 use heronfs_proto::index::{BlobStatus, Query, Reply};
 use tokio::runtime::Runtime;
 
-use crate::access_control::{DENIED, create_user};
+use crate::access_control::{DENIED, create_user, run_as};
 use crate::administration::create_admin_client;
-use crate::fixture::{CHUNK_BYTES, Finished, TestCluster, generate_content, wait_until};
+use crate::demotion::{demote_without_handover, has_index_files, wait_for_deleted_databases};
+use crate::fixture::{
+    CHUNK_BYTES, Finished, TestCluster, check_continuously, generate_content, wait_until,
+};
 
 /// Writes a new private key to the file `name`, and returns the argument with its public key.
 #[expect(deprecated, reason = "it is the default kind of key of age-keygen")]
@@ -25,6 +29,15 @@ fn create_key(cluster: &TestCluster, name: &str) -> String {
 
 fn import_index(cluster: &TestCluster, volume: &str, file: &str) -> Finished {
     cluster.run(&["volume", "import", volume, file, "--identity=key"])
+}
+
+/// Exports `/data` to `data.age` and the root index to `root.age`, and returns the recipient.
+fn export_indexes(cluster: &TestCluster) -> String {
+    let recipient = create_key(cluster, "key");
+    for (volume, file) in [("data", "data.age"), ("/", "root.age")] {
+        cluster.run(&["volume", "export", volume, file, &recipient]).expect_success();
+    }
+    recipient
 }
 
 /// Deletes the index database of each peer at `indexes`, while all of them are stopped.
@@ -225,4 +238,121 @@ fn export_and_import_refuse_bad_input_and_keep_an_earlier_file() {
         let stderr = import_index(&cluster, "data", "data.age").get_stderr();
         stderr.contains("was deleted").then_some(()).ok_or(stderr)
     });
+}
+
+#[test]
+fn storage_peers_with_a_later_log_stop_an_import_and_keep_that_until_it_is_confirmed() {
+    let (cluster, demoted) = (TestCluster::start(5), [3, 4]);
+    export_indexes(&cluster);
+    cluster.put("/data/later", b"later");
+    wait_for_current_voters(&cluster);
+    demote_without_handover(&cluster, &demoted);
+    destroy_indexes(&cluster, &[0, 1, 2]);
+    cluster.restart_peers(&demoted).unwrap();
+    wait_until(|| {
+        let output = String::from_utf8(cluster.run(&["peers"]).expect_success()).unwrap();
+        (output.matches("keeps the logs of 2").count() == 2).then_some(()).ok_or(output)
+    });
+    import_index(&cluster, "data", "data.age").expect_failure(2, "keep a later state");
+    cluster.run(&["volume", "recover", "data", "--force"]).expect_failure(2, "keep a later state");
+
+    cluster.kill_peers(&demoted);
+    import_index(&cluster, "/", "root.age").expect_success();
+    import_index(&cluster, "data", "data.age").expect_success();
+    cluster.restart_peers(&demoted).unwrap();
+    wait_until(|| {
+        assert!(cluster.peers().iter().all(has_index_files));
+        let output = String::from_utf8(cluster.run(&["peers"]).expect_success()).unwrap();
+        (output.matches("keeps the logs of 1").count() == 2).then_some(()).ok_or(output)
+    });
+    check_continuously(Duration::from_secs(1), || {
+        assert!(cluster.peers().iter().all(has_index_files))
+    });
+    cluster.run(&["volume", "recover", "data", "--confirm"]).expect_success();
+    wait_for_deleted_databases(&cluster);
+}
+
+#[test]
+fn volume_that_is_newer_than_the_export_of_the_root_is_listed_after_either_import() {
+    let cluster = TestCluster::start(3);
+    cluster.run(&["volume", "create", "recreated"]).expect_success();
+    let recipient = export_indexes(&cluster);
+    cluster.run(&["volume", "delete", "recreated"]).expect_success();
+    create_user(&cluster, "helga", "read");
+    for volume in ["before", "after", "recreated"] {
+        cluster.run(&["volume", "create", volume]).expect_success();
+        cluster.run(&["volume", "grant", volume, "helga", "--access=read"]).expect_success();
+        cluster.run(&["volume", "export", volume, volume, &recipient]).expect_success();
+    }
+    destroy_indexes(&cluster, &[0, 1, 2]);
+    import_index(&cluster, "before", "before").expect_success();
+    import_index(&cluster, "/", "root.age").expect_success();
+    import_index(&cluster, "after", "after").expect_success();
+    import_index(&cluster, "recreated", "recreated").expect_success();
+    cluster.run(&["volume", "recover", "recreated", "--confirm"]).expect_success();
+    assert_eq!(cluster.list_paths("/"), ["/after", "/before", "/data", "/recreated"]);
+    let visible = run_as(&cluster, "helga", &["ls", "/", "--json"]).expect_json_lines();
+    assert_eq!(visible.len(), 3, "{visible:?}");
+    for volume in ["before", "after", "recreated"] {
+        cluster.run(&["volume", "delete", volume]).expect_success();
+    }
+}
+
+#[test]
+fn fsck_checks_a_volume_that_the_root_index_lacks_and_a_creation_lists_it() {
+    let (cluster, runtime) = (TestCluster::start(3), Runtime::new().unwrap());
+    export_indexes(&cluster);
+    cluster.run(&["volume", "create", "later"]).expect_success();
+    cluster.put("/later/file", b"content");
+    let (client, mut export) = (create_admin_client(&cluster, &runtime), Vec::new());
+    runtime.block_on(client.export_index(Some(&"later".parse().unwrap()), &mut export)).unwrap();
+    destroy_indexes(&cluster, &[0, 1, 2]);
+    import_index(&cluster, "/", "root.age").expect_success();
+    import_index(&cluster, "data", "data.age").expect_success();
+    // The import ends before it has told the root index.
+    let client = create_admin_client(&cluster, &runtime);
+    let mut export = ExportReader::new(&export[..]).unwrap();
+    let (summary, (data, is_last)) =
+        (export.summary().clone(), export.read_page().unwrap().unwrap());
+    let key = summary.group_id.ring_key();
+    let page =
+        ImportPage { summary, transfer_id: 1, data: RecordPage(data), is_first: true, is_last };
+    runtime.block_on(async {
+        let peer = client.get_peer_status(cluster.peers()[0].address()).await.unwrap().summary;
+        for request in [GroupRequest::ImportRecords(page), GroupRequest::ForceRecovery(key)] {
+            client.call_group_member(peer.contact, request).await.unwrap();
+        }
+    });
+    cluster.assert_content("/later/file", b"content");
+
+    let finished = cluster.run(&["fsck", "--json"]);
+    assert!(finished.get_stderr().contains("does not list /later"));
+    assert_eq!(finished.expect_json()["file_count"], 1);
+    cluster.run(&["volume", "create", "later"]).expect_failure(7, "exists");
+    assert_eq!(cluster.list_paths("/"), ["/data", "/later"]);
+}
+
+#[test]
+fn imported_root_index_enforces_its_revocations() {
+    let cluster = TestCluster::start(3);
+    create_user(&cluster, "helga", "write");
+    cluster.run(&["credential", "revoke", "helga"]).expect_success();
+    export_indexes(&cluster);
+    cluster.kill_peers(&[0, 1, 2]);
+    cluster.peers().iter().for_each(|peer| peer.wipe().unwrap());
+    cluster.restart_peers(&[0, 1, 2]).unwrap();
+    import_index(&cluster, "/", "root.age").expect_success();
+    import_index(&cluster, "data", "data.age").expect_success();
+    run_as(&cluster, "helga", &["ls", "/data"]).expect_failure(DENIED, "revoked");
+}
+
+#[test]
+fn export_of_another_cluster_is_refused() {
+    let [cluster, other] = [(); 2].map(|()| TestCluster::start(3));
+    export_indexes(&other);
+    for name in ["key", "data.age"] {
+        fs::copy(other.get_local_path(name), cluster.get_local_path(name)).unwrap();
+    }
+    destroy_indexes(&cluster, &[0, 1, 2]);
+    import_index(&cluster, "data", "data.age").expect_failure(2, "the export is of cluster");
 }

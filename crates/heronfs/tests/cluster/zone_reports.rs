@@ -109,3 +109,27 @@ fn fsck_only_always_on_counts_the_copies_and_voters_of_those_peers() {
         (records[0]["min_copy_count"] == 1).then_some(()).ok_or(format!("{records:?}"))
     });
 }
+
+#[test]
+fn fsck_without_zone_fails_if_the_remaining_peers_lack_space_for_a_write() {
+    let cluster = TestCluster::start_with(3, |options| options.zone_count = 3);
+    let _full_peers = ["first", "second"].map(|name| {
+        let arguments = ["peer", "--listen=127.0.0.1:0", "--capacity=0", "--zone=full"];
+        let mut command = cluster.build_command(&arguments);
+        command.arg("--credential").arg(cluster.directory().join("credentials/peer.pem"));
+        command.arg("--data-dir").arg(cluster.get_local_path(name)).stderr(Stdio::null());
+        KillOnDrop(command.spawn().unwrap())
+    });
+    wait_until(|| {
+        let finished = cluster.run(&["fsck", "--without-zone=full", "--json"]);
+        (finished.exit_code() == Some(0)).then_some(()).ok_or(finished.get_stderr())
+    });
+    wait_until(|| {
+        let finished = cluster.run(&["fsck", "--without-zone=zone-0"]);
+        let stderr = finished.get_stderr();
+        assert_eq!(finished.exit_code(), Some(4), "{stderr}");
+        (stderr.contains("have free space") && !stderr.contains("index"))
+            .then_some(())
+            .ok_or(stderr)
+    });
+}

@@ -1,8 +1,13 @@
 //! Index groups under restarts, old disks and growth.
 
+use std::sync::Arc;
+
 use heronfs_client::ErrorKind;
+use heronfs_proto::Incarnation;
+use heronfs_proto::consensus::select_candidates;
 use heronfs_proto::consensus::{GroupRequest, GroupResponse};
 use heronfs_proto::control::{Request, Response};
+use heronfs_proto::ring::PeerInfo;
 use heronfs_sim::Simulation;
 
 use crate::fixture::{Cluster, SECOND, get_group};
@@ -79,9 +84,24 @@ fn files_stay_readable_during_tenfold_growth_and_then_the_first_peers_can_go() {
         read_files(&mut cluster);
         cluster.advance_time(10 * SECOND);
     }
+    // A first peer that is still a candidate stays a voter, so by chance they can be a majority.
+    let describe_peer = |id| Arc::new(PeerInfo::new(cluster.get_contact(id), Incarnation(0)));
+    let peers = Vec::from_iter(cluster.list_peers().into_iter().map(describe_peer));
+    let (candidates, voters) =
+        (select_candidates(get_group(), peers), cluster.list_voters(get_group()));
     // One seed remains, so that a new client can join.
-    cluster.apply_to_each(&first_peers[1..], Simulation::power_off);
-    read_files(&mut cluster);
+    let (first_voters, mut others): (Vec<_>, Vec<_>) =
+        first_peers[1..].iter().partition(|id| voters.contains(id));
+    for &voter in &first_voters {
+        assert!(candidates.iter().any(|peer| peer.contact == cluster.get_contact(voter)));
+    }
+    let (minority, last_voters) = first_voters.split_at(first_voters.len().min(4));
+    others.extend(minority);
+    for peers in [&others[..], last_voters] {
+        cluster.apply_to_each(peers, Simulation::power_off);
+        read_files(&mut cluster);
+        cluster.advance_time(15 * SECOND);
+    }
 }
 
 #[test]

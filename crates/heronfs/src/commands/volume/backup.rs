@@ -133,7 +133,11 @@ pub async fn import_index(arguments: ImportArguments, context: &Context) -> anyh
              No older data is reclaimed until you check the volume with `heronfs fsck /{name}`\n\
              and run `heronfs volume recover {name} --confirm`."
         ),
-        None => "Later changes are lost, and all enrollment tokens are cancelled.".to_owned(),
+        None => {
+            "Later changes are lost, so revoke again any credential that you have revoked since.\n\
+                 All enrollment tokens are cancelled."
+                .to_owned()
+        }
     };
     Ok(context.print_record(&record, format_args!("Imported {text}.\n{next_steps}"))?)
 }
