@@ -60,11 +60,12 @@ impl StoredLog {
             position: Some(report.last_position),
             last_write: None,
         };
-        let is_superseded = report.epochs.last() != epochs.last();
+        let awaits_confirmation =
+            report.awaits_confirmation && report.epochs.last() != epochs.last();
         last_write <= current.position
             && !has_conflict(epochs, &report.epochs, Ordering::Less)
             && !current.lacks_write_of(&own)
-            && !(is_superseded && report.awaits_confirmation)
+            && !awaits_confirmation
     }
 }
 
