@@ -6,6 +6,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use fuser::{Errno, Request, RequestId};
+use futures::FutureExt;
 use heronfs_proto::BootTime;
 use parking_lot::Mutex;
 use rustix::process::Signal;
@@ -179,7 +180,11 @@ impl Dispatcher {
         let may_poll = policy.registration.is_none();
         // The step includes all that can sleep for a lock, or the barrier would take this thread for idle.
         let (poll, mut operation) = self.file_system.session_threads.run_first_step(|| {
-            let mut operation = Box::pin(operation(self.file_system.clone()));
+            let file_system = self.file_system.clone();
+            let mut operation = Box::pin(operation(file_system.clone()).then(|result| async move {
+                file_system.watchdog.flush_messages().await;
+                result
+            }));
             let poll_once = || operation.as_mut().poll(&mut Context::from_waker(Waker::noop()));
             (self.poller.run_operation(poll_once), operation)
         });

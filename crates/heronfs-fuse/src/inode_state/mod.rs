@@ -35,7 +35,7 @@ pub(crate) use self::handles::{Handle, LockUse, ObservedVersion, is_writing};
 use self::kernel_cache::KernelCache;
 pub(crate) use self::kernel_cache::{ALL_PAGES, PAGE_BYTES, RaiseSignals};
 use self::reads::PageLease;
-pub(crate) use self::reads::{PageSource, RENEWAL_INTERVAL};
+pub(crate) use self::reads::{CacheSize, LARGE_CACHE_BYTES, PageSource};
 pub(crate) use self::times::RemoteCommit;
 use self::times::Times;
 pub(crate) use self::truncation::{MIN_TRUNCATION_DELAY, OvertakenWrite, Truncation};
@@ -80,9 +80,9 @@ pub(crate) enum Output {
     /// Start to drop all pages.
     DropPages,
     /// Drop all pages at this time, even if the daemon is paused.
-    SetDeadline(BootTime),
+    SetDeadline(BootTime, CacheSize),
     CancelDeadline,
-    /// Call [`InodeState::renew_page_lease`] at each [`RENEWAL_INTERVAL`].
+    /// Call [`InodeState::renew_page_lease`] at each [`InodeState::get_renewal_interval`].
     StartRenewals,
     /// Start to send the pending update of the kernel's pages and length.
     SendKernelUpdate,

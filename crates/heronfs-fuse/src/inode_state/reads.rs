@@ -9,13 +9,24 @@ use std::time::Duration;
 use fuser::Errno;
 use heronfs_client::{File, LEASE_DURATION, VersionId};
 use heronfs_proto::BootTime;
+use serde::{Deserialize, Serialize};
 
 use super::handles::{LockUse, Usage};
 use super::{ALL_PAGES, DraftKind, Handle, InodeState, Link, Output, RaiseSignals, Readership};
 use crate::errno::Result;
 
 /// How often the lease is checked. A deadline is not extended by less than this.
-pub(crate) const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
+/// The kernel needs a significant part of the lease's margin to drop this many mapped bytes.
+pub(crate) const LARGE_CACHE_BYTES: u64 = 128 << 20;
+/// The lease on a large cache is checked this often, so that its renewal precedes its early deadline.
+const LARGE_RENEWAL_INTERVAL: Duration = Duration::from_millis(250);
+/// The time in which one core removes 1 GiB from one mapping, with a margin.
+const UNMAP_TIME_PER_GIB: Duration = Duration::from_millis(40);
+/// Forked processes share a handle, so at least this many mappings are assumed.
+const MIN_MAPPING_COUNT: u32 = 20;
+/// A renewal starts 5 s before the end of a lease, and should end before the early deadline.
+const MAX_DROP_TIME: Duration = Duration::from_secs(3);
 /// Fewer pages than this are dropped when their lease ends, unless a mapping can modify them.
 const MIN_RENEWED_BYTES: u64 = 1 << 20;
 /// The lease on pages that contain only written bytes, if the version has none. It is below the
@@ -35,6 +46,21 @@ pub(super) struct PageLease {
     /// The time at which the watchdog drops the pages, while a readable handle exists.
     pub deadline: BootTime,
     is_renewing: bool,
+}
+
+/// What determines the time that the kernel needs to drop the pages of an inode.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct CacheSize {
+    /// The length of the file, or 0 unless it can have [`LARGE_CACHE_BYTES`] in pages.
+    pub length: u64,
+    drop_time: Duration,
+}
+
+impl CacheSize {
+    /// Returns when the drop must start, so that it ends at `deadline`.
+    pub(crate) fn compute_early_deadline(self, deadline: BootTime) -> BootTime {
+        BootTime::ZERO + (deadline - BootTime::ZERO).saturating_sub(self.drop_time)
+    }
 }
 
 /// Where the bytes of a page are.
@@ -176,14 +202,29 @@ impl InodeState {
     pub(super) fn extend_page_lease(&mut self, expiry: BootTime) {
         let needs_renewals =
             self.pages.served_bytes >= MIN_RENEWED_BYTES || self.can_modify_pages();
-        let pages = &mut self.pages;
-        if expiry > pages.deadline + RENEWAL_INTERVAL || pages.deadline <= self.now {
-            pages.deadline = pages.deadline.max(expiry);
-            self.outputs.push(Output::SetDeadline(pages.deadline));
+        let deadline = self.pages.deadline;
+        if expiry > deadline + RENEWAL_INTERVAL || deadline <= self.now {
+            self.pages.deadline = deadline.max(expiry);
+            self.resend_deadline();
         }
-        if needs_renewals && !std::mem::replace(&mut pages.is_renewing, true) {
+        if needs_renewals && !std::mem::replace(&mut self.pages.is_renewing, true) {
             self.outputs.push(Output::StartRenewals);
         }
+    }
+
+    fn estimate_cache_size(&self) -> CacheSize {
+        let length = self.get_length();
+        let byte_count = self.pages.served_bytes.min(length);
+        if byte_count < LARGE_CACHE_BYTES {
+            return CacheSize { length: 0, drop_time: Duration::ZERO };
+        }
+        let mapping_count = MIN_MAPPING_COUNT.max(self.handles.len() as u32);
+        let drop_time = UNMAP_TIME_PER_GIB.mul_f64(byte_count as f64 / f64::from(1 << 30));
+        CacheSize { length, drop_time: drop_time.saturating_mul(mapping_count).min(MAX_DROP_TIME) }
+    }
+
+    pub(crate) fn get_renewal_interval(&self) -> Duration {
+        if self.estimate_cache_size().length > 0 { LARGE_RENEWAL_INTERVAL } else { RENEWAL_INTERVAL }
     }
 
     /// Precedes the reply to a write whose bytes are in a cached page.
@@ -205,10 +246,17 @@ impl InodeState {
         self.pages.is_renewing
     }
 
-    /// Follows a restart of the watchdog.
+    /// Follows a check that has found a version which the inode cannot follow.
+    pub(crate) fn end_page_lease(&mut self) {
+        self.pages.is_renewing = false;
+        self.outputs.extend(self.has_readers().then_some(Output::DropPages));
+    }
+
+    /// Follows a change of the deadline, or a restart of the watchdog.
     pub(crate) fn resend_deadline(&mut self) {
         let deadline = Some(self.pages.deadline).filter(|&deadline| deadline != BootTime::ZERO);
-        self.outputs.extend(deadline.map(Output::SetDeadline));
+        let size = self.estimate_cache_size();
+        self.outputs.extend(deadline.map(|deadline| Output::SetDeadline(deadline, size)));
     }
 
     /// Returns whether the version is replaced, and the kernel's length may be raised beyond any file, so

@@ -103,7 +103,7 @@ impl World {
         let result = transition(&mut self.state);
         for output in self.state.drain_outputs() {
             match output {
-                Output::SetDeadline(deadline) => self.page_deadline = Some(deadline),
+                Output::SetDeadline(deadline, _) => self.page_deadline = Some(deadline),
                 Output::CancelDeadline => self.page_deadline = None,
                 output => self.running_outputs.push(output),
             }

@@ -5,6 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use fuser::Errno;
+use futures::StreamExt;
 use futures::future::{join3, maybe_done};
 use heronfs_client::{File, LEASE_DURATION};
 use heronfs_proto::BootTime;
@@ -13,11 +14,13 @@ use tokio_util::sync::CancellationToken;
 use super::FileSystem;
 use crate::errno::Result;
 use crate::inode::Inode;
-use crate::inode_state::{ALL_PAGES, Output, PAGE_BYTES, RENEWAL_INTERVAL, RaiseSignals};
+use crate::inode_state::{ALL_PAGES, Output, PAGE_BYTES, RaiseSignals};
 use crate::watchdog::{Message, Task};
 
 /// The last page of a write is dropped again this often while writebacks can be what blocks that.
 const MAX_ATTEMPT_COUNT: usize = 8;
+/// A writeback of many files has this many tasks at a time, so that those of other requests find free threads.
+pub(super) const MAX_WRITEBACK_COUNT: usize = 16;
 
 /// Returns the end of the lease on `file`, the result of [`FileSystem::validate_version`].
 pub(super) fn get_lease_expiry(file: Option<&File>) -> BootTime {
@@ -29,8 +32,8 @@ impl FileSystem {
     pub(super) fn perform_output(self: Arc<Self>, inode_number: u64, output: Output) {
         let message = match output {
             Output::DropPages => Message::DropPages { inode_number },
-            Output::SetDeadline(time) => {
-                Message::SetDeadline { inode_number, deadline: time - BootTime::ZERO }
+            Output::SetDeadline(time, size) => {
+                Message::SetDeadline { inode_number, deadline: time - BootTime::ZERO, size }
             }
             Output::CancelDeadline => Message::CancelDeadline { inode_number },
             Output::StartRenewals => {
@@ -46,6 +49,13 @@ impl FileSystem {
         };
         self.watchdog.send_message(&message);
     }
+
+    /// Like [`Self::write_back_pages`], for any number of `inodes`.
+    pub(super) async fn write_back_files(&self, inodes: Vec<Arc<Inode>>) {
+        let write_back = |inode| async move { self.write_back_pages(&inode).await };
+        futures::stream::iter(inodes).for_each_concurrent(MAX_WRITEBACK_COUNT, write_back).await;
+    }
+
     /// Returns once the kernel's pages and length show every earlier change of `inode`.
     ///
     /// This waits for page reads and writebacks, so the caller must hold nothing that they need.
@@ -226,10 +236,15 @@ impl FileSystem {
     async fn renew_page_lease(self: Arc<Self>, inode_number: u64) {
         let Ok(inode) = self.get_inode(inode_number) else { return };
         loop {
-            tokio::time::sleep(RENEWAL_INTERVAL).await;
+            let interval = inode.lock_state().get_renewal_interval();
+            tokio::time::sleep(interval).await;
             let has_readers = inode.lock_state().has_readers();
-            let file = if has_readers { self.validate_version(&inode).await.ok() } else { None };
-            if !inode.lock_state().renew_page_lease(file.map(|it| get_lease_expiry(it.as_ref()))) {
+            let file = if has_readers { Some(self.validate_version(&inode).await) } else { None };
+            if let Some(Err(Errno::ESTALE)) = file {
+                return inode.lock_state().end_page_lease();
+            }
+            let expiry = file.and_then(Result::ok).map(|it| get_lease_expiry(it.as_ref()));
+            if !inode.lock_state().renew_page_lease(expiry) {
                 return;
             }
         }

@@ -7,13 +7,15 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::inode_state::CacheSize;
+
 /// Exceeds the length of a message with the longest path.
 const MAX_MESSAGE_BYTES: usize = 8 << 10;
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Message {
     /// Drop the pages of the inode at `deadline` after the boot, which replaces any earlier one.
-    SetDeadline { inode_number: u64, deadline: Duration },
+    SetDeadline { inode_number: u64, deadline: Duration, size: CacheSize },
     /// Keep the pages: no process can reach them before the next open.
     CancelDeadline { inode_number: u64 },
     /// Drop the pages now.

@@ -4,14 +4,17 @@
 //! their lease. An invalidation can also block on a request that only the daemon can answer.
 
 mod invalidation;
+mod jobs;
 mod message;
+mod packet_queue;
 mod probes;
 mod process;
+mod thread_pool;
 
 use std::collections::HashMap;
 use std::ffi::OsString;
 use std::fs::File;
-use std::io::{self, Read, Write};
+use std::io::{self, Read};
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,6 +30,7 @@ use tokio::process::{Child, Command};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
+use self::packet_queue::PacketQueue;
 use crate::processes::OwnThread;
 
 const FUSE_DEV_IOC_CLONE: Opcode = opcode::read::<u32>(229, 0);
@@ -35,7 +39,7 @@ const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The socket to the watchdog. Messages stay in it while the process is being restarted.
 pub(crate) struct Watchdog {
-    daemon_end: File,
+    messages: PacketQueue,
     watchdog_end: OwnedFd,
     pending_tasks: Arc<Mutex<PendingTasks>>,
     process_id: Mutex<Option<u32>>,
@@ -53,10 +57,10 @@ impl Watchdog {
     pub(crate) fn new() -> io::Result<Self> {
         let (daemon_end, watchdog_end) =
             socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
-        let daemon_end = File::from(daemon_end);
-        let mut replies = daemon_end.try_clone()?;
+        let mut replies = File::from(daemon_end.try_clone()?);
+        let messages = PacketQueue::new(daemon_end)?;
         let (pending_tasks, process_id) = Default::default();
-        let watchdog = Self { daemon_end, watchdog_end, pending_tasks, process_id };
+        let watchdog = Self { messages, watchdog_end, pending_tasks, process_id };
         let pending_tasks = watchdog.pending_tasks.clone();
         std::thread::Builder::new().spawn(move || {
             let mut reply = [0; 9];
@@ -85,9 +89,16 @@ impl Watchdog {
         *self.process_id.lock() == Some(process_id)
     }
 
-    /// Once this returns, the watchdog acts on `message` even if the daemon is paused.
+    /// After [`Self::flush_messages`], the watchdog acts on `message` even if the daemon is paused.
     pub(crate) fn send_message(&self, message: &Message) {
-        (&self.daemon_end).write_all(&message.encode()).expect("this process keeps both ends");
+        self.messages.send_packet(message.encode());
+    }
+
+    /// Precedes each reply, which may let a process reach pages whose deadline the socket had no room for.
+    pub(crate) async fn flush_messages(&self) {
+        if self.messages.has_backlog() {
+            Box::pin(self.messages.wait_for_backlog()).await;
+        }
     }
 
     /// Returns whether `task` has succeeded. The caller must hold nothing that its requests need.

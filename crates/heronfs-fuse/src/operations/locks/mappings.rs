@@ -6,7 +6,7 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures::future::{join, join_all};
+use futures::future::join;
 use heronfs_client::{LockMode, NodeLock};
 use heronfs_proto::BootTime;
 
@@ -40,7 +40,7 @@ impl FileSystem {
 
     async fn write_back_holders_pages(&self, holders: &Holders, mut inodes: Vec<Arc<Inode>>) {
         inodes.retain(|inode| holders.find_file_relation(inode, true) == Relation::Holder);
-        join_all(inodes.iter().map(|inode| self.write_back_pages(inode))).await;
+        self.write_back_files(inodes).await;
     }
 
     /// Precedes the grant of the exclusive `lock` through `inode`.
