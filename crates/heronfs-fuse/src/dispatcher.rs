@@ -181,10 +181,11 @@ impl Dispatcher {
         // The step includes all that can sleep for a lock, or the barrier would take this thread for idle.
         let (poll, mut operation) = self.file_system.session_threads.run_first_step(|| {
             let file_system = self.file_system.clone();
-            let mut operation = Box::pin(operation(file_system.clone()).then(|result| async move {
-                file_system.watchdog.flush_messages().await;
-                result
-            }));
+            let mut operation =
+                Box::pin(operation(file_system.clone()).then(|result| async move {
+                    file_system.watchdog.flush_messages().await;
+                    result
+                }));
             let poll_once = || operation.as_mut().poll(&mut Context::from_waker(Waker::noop()));
             (self.poller.run_operation(poll_once), operation)
         });

@@ -351,6 +351,7 @@ impl InodeTable {
         self.remove_name(number);
         self.records.remove(&number);
         self.written.remove(&number);
+        self.read.remove(&number);
         let state = inode.lock_state();
         self.displaced.remove(&(state.entry().node_id(), number));
         let derived_number =

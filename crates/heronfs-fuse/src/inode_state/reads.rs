@@ -224,7 +224,11 @@ impl InodeState {
     }
 
     pub(crate) fn get_renewal_interval(&self) -> Duration {
-        if self.estimate_cache_size().length > 0 { LARGE_RENEWAL_INTERVAL } else { RENEWAL_INTERVAL }
+        if self.estimate_cache_size().length > 0 {
+            LARGE_RENEWAL_INTERVAL
+        } else {
+            RENEWAL_INTERVAL
+        }
     }
 
     /// Precedes the reply to a write whose bytes are in a cached page.
@@ -279,5 +283,32 @@ impl InodeState {
     pub(crate) fn has_stale_length(&self) -> bool {
         self.has_incompatible_successor()
             && self.get_excess_range().is_some_and(|range| range.end == ALL_PAGES.end)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use heronfs_client::Entry;
+    use heronfs_proto::index::UnixTime;
+
+    use super::*;
+    use crate::inode_state::build_placeholder;
+
+    /// Returns how long before the end of its lease the drop of a cached file of `size` bytes starts.
+    fn compute_drop_time(size: u64) -> Duration {
+        let (now, entry) = (BootTime::ZERO, build_placeholder(0o644, UnixTime::now()));
+        let mut state = InodeState::new(now, Entry { size, ..entry }, now, None);
+        assert_eq!(state.finish_page_read(&(0..size), (&[], size), now + LEASE_DURATION), Ok(true));
+        let Some(Output::SetDeadline(deadline, size)) = state.drain_outputs().next() else {
+            panic!("the pages have no deadline");
+        };
+        deadline - size.compute_early_deadline(deadline)
+    }
+
+    #[test]
+    fn only_a_large_cache_is_dropped_before_its_deadline_and_not_before_its_renewal() {
+        assert_eq!(compute_drop_time(16 << 20), Duration::ZERO);
+        assert!(compute_drop_time(4 << 30) >= Duration::from_secs(3));
+        assert!(compute_drop_time(1 << 40) < Duration::from_secs(4));
     }
 }

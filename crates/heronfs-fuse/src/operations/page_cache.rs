@@ -234,10 +234,14 @@ impl FileSystem {
     }
 
     async fn renew_page_lease(self: Arc<Self>, inode_number: u64) {
-        let Ok(inode) = self.get_inode(inode_number) else { return };
-        loop {
-            let interval = inode.lock_state().get_renewal_interval();
+        // A reference would keep the spool of a file that is unlinked and closed.
+        let Ok(weak_inode) = self.get_inode(inode_number).map(|it| Arc::downgrade(&it)) else {
+            return;
+        };
+        let get_interval = |inode: Arc<Inode>| inode.lock_state().get_renewal_interval();
+        while let Some(interval) = weak_inode.upgrade().map(get_interval) {
             tokio::time::sleep(interval).await;
+            let Some(inode) = weak_inode.upgrade() else { return };
             let has_readers = inode.lock_state().has_readers();
             let file = if has_readers { Some(self.validate_version(&inode).await) } else { None };
             if let Some(Err(Errno::ESTALE)) = file {

@@ -131,7 +131,12 @@ impl Jobs {
         self.drop_ranges(Pool::LargeLeases, inode_number, parts);
     }
 
-    fn drop_ranges(&self, pool: Pool, inode_number: u64, ranges: impl IntoIterator<Item = Range<u64>>) {
+    fn drop_ranges(
+        &self,
+        pool: Pool,
+        inode_number: u64,
+        ranges: impl IntoIterator<Item = Range<u64>>,
+    ) {
         for range in ranges {
             self.pools[pool as usize].queue_job(Job::EndLease { inode_number, range });
         }
@@ -142,7 +147,11 @@ impl Jobs {
         for job in Vec::from_iter(self.pools.iter_mut().flat_map(ThreadPool::probe_jobs)) {
             match job {
                 Job::EndLease { inode_number, range } if range.end - range.start > PAGE_BYTES => {
-                    self.drop_ranges(Pool::LeaseParts, inode_number, split_range(range, PART_COUNT));
+                    self.drop_ranges(
+                        Pool::LeaseParts,
+                        inode_number,
+                        split_range(range, PART_COUNT),
+                    );
                 }
                 // The kernel raises the length before it locks the last page.
                 Job::RunTask { task: Task::RaiseLength { .. }, token } => {
@@ -186,11 +195,9 @@ fn run_task(invalidator: &Invalidator, task: Task) -> bool {
         Task::RefreshAttributes { path } => refresh_attributes(path.as_ref()),
         Task::LookUpDirectory { path } => look_up_directory(path.as_ref()),
         Task::WriteBackPages { path } => write_back_pages(path.as_ref()),
-        Task::TruncateFile { path } => std::fs::File::options()
-            .write(true)
-            .open(path)
-            .and_then(|file| file.set_len(0))
-            .is_ok(),
+        Task::TruncateFile { path } => {
+            std::fs::File::options().write(true).open(path).and_then(|file| file.set_len(0)).is_ok()
+        }
         Task::CompareLength { path, length } => has_length(path.as_ref(), length),
         Task::LoadPages { path } => load_pages(path.as_ref()),
         Task::DropName { parent, name } => invalidator.drop_name(parent, &name),

@@ -299,7 +299,7 @@ impl FileSystem {
                 return Err(Refusal::File(Errno::EAGAIN));
             }
             if lock.mode == LockMode::Exclusive {
-                Box::pin(self.write_back_before_grant(inode, node_lock, lock)).await;
+                Box::pin(self.write_back_before_grant(node_lock, lock)).await;
             }
             // Programs compare `fstat` with `stat` to check that they have locked the right file.
             // A SQLite writer does so while readers lock other ranges.

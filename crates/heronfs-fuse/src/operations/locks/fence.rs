@@ -1,6 +1,7 @@
 //! What an exclusive lock means for the other files of the mount: each change that the mount accepts
 //! under it is committed before the next holder's grant, or never.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use fuser::Errno;
@@ -8,15 +9,16 @@ use futures::future::join_all;
 use heronfs_client::{Error, ErrorKind, LockMode, Name, NodeLock, VolumeFence};
 use heronfs_proto::BootTime;
 use heronfs_proto::index::IndexError;
+use tokio::sync::Semaphore;
 
-use super::holders::{Holders, Relation};
+use super::holders::{AncestryCache, Holders, Relation};
 use super::mappings::LastClose;
 use super::{FileSystem, LockedFile, MountLocks, get_lock_target};
 use crate::errno::{Result, translate_error};
 use crate::inode::Inode;
 use crate::inode_table::Location;
 use crate::lock_table::{Lock, LockTarget};
-
+use crate::operations::page_cache::MAX_WRITEBACK_COUNT;
 use crate::queue::is_outage;
 
 /// Exists from an exclusive grant until the file has no exclusive lock, not even a lost one.
@@ -33,11 +35,20 @@ fn has_general_failure(results: &[Result<()>]) -> bool {
     results.iter().any(|result| matches!(*result, Err(Errno::EIO | Errno::EDQUOT | Errno::ENOSPC)))
 }
 
-/// A lost lock also fails the changes of unrelated processes.
-fn find_relation_for_commit(holders: &Holders, inode: &Inode, counts_pages: bool) -> Relation {
-    match holders.node_lock.is_lost_for(&inode.volume) {
-        true => Relation::Holder,
-        false => holders.find_file_relation(inode, counts_pages),
+/// What the commits of the other files of one lock share.
+struct HolderCommits<'a> {
+    holders: &'a Holders,
+    ancestries: AncestryCache,
+    writeback_permits: Semaphore,
+}
+
+impl HolderCommits<'_> {
+    /// A lost lock also fails the changes of unrelated processes.
+    fn find_relation(&self, inode: &Inode, counts_pages: bool) -> Relation {
+        match self.holders.node_lock.is_lost_for(&inode.volume) {
+            true => Relation::Holder,
+            false => self.holders.group.find_file_relation(&self.ancestries, inode, counts_pages),
+        }
     }
 }
 
@@ -62,25 +73,36 @@ impl FileSystem {
             .filter(|&id| id != lock.process_id)
             .and_then(|id| self.processes.find_process_id(id));
         let is_known = (self.locks.lock().fences.get(&target))
-            .is_some_and(|fence| fence.holders.process_ids.contains(&lock.process_id));
+            .is_some_and(|fence| fence.holders.group.ids.process_ids.contains(&lock.process_id));
         let ancestor_ids =
             if is_known { None } else { self.processes.list_ancestry(lock.process_id) };
         let mut locks = self.locks.lock();
+        let mut ids =
+            locks.fences.get(&target).map(|it| it.holders.group.ids.clone()).unwrap_or_default();
+        ids.process_ids.extend(opener_id.into_iter().chain([lock.process_id]));
+        ids.ancestor_ids.extend(ancestor_ids.into_iter().flatten());
+        let group = locks.holder_groups.get_group(ids);
         let fence = locks.fences.entry(target).or_insert_with(|| Fence {
-            holders: Holders::new(self.processes, node_lock.clone(), inode.number),
+            holders: Holders {
+                node_lock: node_lock.clone(),
+                granted_at: BootTime::now(),
+                is_written_back: false,
+                inode_number: inode.number,
+                group: group.clone(),
+            },
             volume_fence: VolumeFence::new(node_lock.clone()),
             last_close: None,
             reported_loss: None,
         });
         fence.last_close = None;
         *file.granted_at.lock() = Some(fence.holders.granted_at);
-        fence.holders.process_ids.extend(opener_id.into_iter().chain([lock.process_id]));
-        fence.holders.ancestor_ids.extend(ancestor_ids.into_iter().flatten());
-        if !is_known {
-            let holders = fence.holders.clone();
-            drop(locks);
-            self.record_open_files(&holders);
+        let previous_group = std::mem::replace(&mut fence.holders.group, group.clone());
+        if !Arc::ptr_eq(&previous_group, &group) {
+            group.inherit_lock(&previous_group, fence.holders.inode_number);
         }
+        group.inode_numbers.lock().insert(fence.holders.inode_number);
+        drop(locks);
+        self.record_open_files(&group);
     }
 
     pub(super) fn has_lost_fence(&self, target: &LockTarget) -> bool {
@@ -96,7 +118,11 @@ impl FileSystem {
     /// Returns the locks that must outlast the commit of the draft of `inode`.
     pub(in crate::operations) fn list_draft_locks(&self, inode: &Inode) -> Vec<Arc<NodeLock>> {
         let mut all_holders = self.list_holders(|_| true);
-        all_holders.retain(|holders| holders.find_file_relation(inode, false) == Relation::Holder);
+        let (ancestries, mut relations) = (AncestryCache::new(self.processes), HashMap::new());
+        all_holders.retain(|Holders { group, .. }| {
+            let find_relation = || group.find_file_relation(&ancestries, inode, false);
+            *relations.entry(Arc::as_ptr(group)).or_insert_with(find_relation) == Relation::Holder
+        });
         let mut node_locks = Vec::from_iter(all_holders.into_iter().map(|it| it.node_lock));
         let own_lock = self.find_required_lock(inode);
         node_locks.extend(own_lock.filter(|own| node_locks.iter().all(|it| !Arc::ptr_eq(it, own))));
@@ -161,7 +187,7 @@ impl FileSystem {
             _ if !is_lost && matches!(error, Error::Index(IndexError::LockLost)) => return,
             Some(fence) if fence.reported_loss < Some(is_lost) => {
                 fence.reported_loss = Some(is_lost);
-                (fence.holders.inode_number, fence.holders.process_ids.clone())
+                (fence.holders.inode_number, fence.holders.group.ids.process_ids.clone())
             }
             _ => return,
         };
@@ -201,6 +227,7 @@ impl FileSystem {
         self.wait_for_killed_callers(BootTime::now()).await;
         let result = Box::pin(self.commit_other_files(&holders)).await;
         let fence = self.locks.lock().fences.remove(target).expect("the caller excludes removals");
+        holders.group.inode_numbers.lock().remove(&holders.inode_number);
         fence.volume_fence.remove().await;
         result
     }
@@ -231,7 +258,10 @@ impl FileSystem {
     /// Returns the holders of the exclusive locks on `inode` and on its descendants.
     fn list_holders_below(&self, inode: &Inode) -> Vec<Holders> {
         let target = get_lock_target(inode);
-        let mut all_holders = self.list_holders(|it| *it.volume() == inode.volume);
+        let may_have_descendants = inode.is_directory();
+        let mut all_holders = self.list_holders(|it| {
+            *it.volume() == inode.volume && (may_have_descendants || LockTarget::from(it) == target)
+        });
         all_holders.retain(|holders| {
             let inodes = self.list_locked_inodes(&holders.node_lock);
             LockTarget::from(&*holders.node_lock) == target
@@ -249,14 +279,24 @@ impl FileSystem {
         let validation = self.validate_fence(node_lock).await;
         let target = LockTarget::from(&**node_lock);
         let mut inodes = self.lock_inodes().list_changing_inodes();
+        // The others have nothing to commit, and no error to report.
+        inodes.retain(|inode| {
+            let state = inode.lock_state();
+            state.draft().is_some() || state.may_have_dirty_pages() || state.has_failed_mapping()
+        });
         inodes.retain(|inode| get_lock_target(inode) != target);
+        let shared = HolderCommits {
+            holders,
+            ancestries: AncestryCache::new(self.processes),
+            writeback_permits: Semaphore::new(MAX_WRITEBACK_COUNT),
+        };
         let get_start = |inode: &Arc<Inode>| Some(inode.lock_state().draft()?.started_at);
         let own_start = self.list_locked_inodes(node_lock).iter().filter_map(get_start).min();
         let (later, earlier): (Vec<_>, Vec<_>) = inodes.iter().partition(|inode| {
             let is_changed = inode.lock_state().is_changed_since(*granted_at);
             is_changed && own_start.is_some() && get_start(inode) > own_start
         });
-        let commits = earlier.iter().map(|inode| self.commit_other_file(inode, holders, false));
+        let commits = earlier.iter().map(|inode| self.commit_other_file(inode, &shared, false));
         let mut results = join_all(commits).await;
         let mut own_result = validation;
         if has_general_failure(&results) {
@@ -268,7 +308,7 @@ impl FileSystem {
             results.push(own_result);
         }
         let must_fail = has_general_failure(&results);
-        let commits = later.iter().map(|inode| self.commit_other_file(inode, holders, must_fail));
+        let commits = later.iter().map(|inode| self.commit_other_file(inode, &shared, must_fail));
         results.extend(join_all(commits).await);
         // SQLite would take the conflict of another file for the failure of a committed transaction.
         results
@@ -277,23 +317,25 @@ impl FileSystem {
             .fold(own_result, Result::and)
     }
 
-    /// Commits the changes of `holders` to `inode`, unless they `must_fail`. Also fails if their
+    /// Commits the holders' changes to `inode`, unless they `must_fail`. Also fails if their
     /// mapping has lost stores since the grant.
     async fn commit_other_file(
         &self,
         inode: &Arc<Inode>,
-        holders: &Holders,
+        shared: &HolderCommits<'_>,
         must_fail: bool,
     ) -> Result<()> {
-        if find_relation_for_commit(holders, inode, true) < Relation::Holder {
-            return self.commit_other_draft(inode, holders, must_fail, false).await;
+        let holders = shared.holders;
+        if shared.find_relation(inode, true) < Relation::Holder {
+            return self.commit_other_draft(inode, shared, must_fail, false).await;
         }
         // Otherwise only the writeback shows whether its pages belong to a mapping.
-        let is_holders_file = find_relation_for_commit(holders, inode, false) == Relation::Holder;
+        let is_holders_file = shared.find_relation(inode, false) == Relation::Holder;
         if !holders.is_written_back || holders.node_lock.is_lost() {
+            let _permit = shared.writeback_permits.acquire().await;
             self.write_back_pages(inode).await;
         }
-        let result = self.commit_other_draft(inode, holders, must_fail, is_holders_file).await;
+        let result = self.commit_other_draft(inode, shared, must_fail, is_holders_file).await;
         match has_general_failure(&[result]) {
             true => result,
             false => inode.lock_state().check_unlock_error(holders.granted_at).and(result),
@@ -304,11 +346,11 @@ impl FileSystem {
     async fn commit_other_draft(
         &self,
         inode: &Arc<Inode>,
-        holders: &Holders,
+        shared: &HolderCommits<'_>,
         must_fail: bool,
         is_holders_file: bool,
     ) -> Result<()> {
-        let Holders { node_lock, granted_at, .. } = holders;
+        let Holders { node_lock, granted_at, .. } = shared.holders;
         // A holder may have been killed in the `close` of what it wrote before the grant.
         let may_be_committing = is_holders_file && inode.lock_state().draft().is_some();
         if !may_be_committing && !inode.lock_state().is_changed_since(*granted_at) {
@@ -319,11 +361,8 @@ impl FileSystem {
             return Ok(());
         }
         // A commit would publish the partial file of another job.
-        let relation = if is_holders_file {
-            Relation::Holder
-        } else {
-            find_relation_for_commit(holders, inode, false)
-        };
+        let relation =
+            if is_holders_file { Relation::Holder } else { shared.find_relation(inode, false) };
         if relation < Relation::Holder {
             if relation == Relation::Ancestor {
                 locked.lock_state().record_outlasted_lock();

@@ -10,7 +10,7 @@ use futures::future::join;
 use heronfs_client::{LockMode, NodeLock};
 use heronfs_proto::BootTime;
 
-use super::holders::{Holders, Relation};
+use super::holders::{AncestryCache, HolderGroup, HolderIds, Relation};
 use super::{FileSystem, get_lock_target};
 use crate::errno::Result;
 use crate::inode::Inode;
@@ -33,35 +33,33 @@ impl FileSystem {
     /// Returns the inodes that can have modified pages, apart from those of `target`.
     fn list_other_mappings(&self, target: &LockTarget) -> Vec<Arc<Inode>> {
         let mut inodes = self.lock_inodes().list_changing_inodes();
-        inodes
-            .retain(|it| get_lock_target(it) != *target && it.lock_state().may_have_dirty_pages());
+        inodes.retain(|it| it.lock_state().may_have_dirty_pages());
+        inodes.retain(|it| get_lock_target(it) != *target);
         inodes
     }
 
-    async fn write_back_holders_pages(&self, holders: &Holders, mut inodes: Vec<Arc<Inode>>) {
-        inodes.retain(|inode| holders.find_file_relation(inode, true) == Relation::Holder);
+    async fn write_back_holders_pages(&self, group: &HolderGroup, mut inodes: Vec<Arc<Inode>>) {
+        let ancestries = AncestryCache::new(self.processes);
+        inodes
+            .retain(|inode| group.find_file_relation(&ancestries, inode, true) == Relation::Holder);
         self.write_back_files(inodes).await;
     }
 
-    /// Precedes the grant of the exclusive `lock` through `inode`.
-    pub(super) async fn write_back_before_grant(
-        &self,
-        inode: &Inode,
-        node_lock: &Arc<NodeLock>,
-        lock: &Lock,
-    ) {
+    /// Precedes the grant of the exclusive `lock`.
+    pub(super) async fn write_back_before_grant(&self, node_lock: &Arc<NodeLock>, lock: &Lock) {
         let target = LockTarget::from(&**node_lock);
         let inodes = self.list_other_mappings(&target);
         if inodes.is_empty() || self.locks.lock().fences.contains_key(&target) {
             return;
         }
-        let mut holders = Holders::new(self.processes, node_lock.clone(), inode.number);
-        holders.process_ids.insert(lock.process_id);
-        holders
-            .ancestor_ids
-            .extend(self.processes.list_ancestry(lock.process_id).into_iter().flatten());
-        self.record_open_files(&holders);
-        self.write_back_holders_pages(&holders, inodes).await;
+        let ancestor_ids = self.processes.list_ancestry(lock.process_id).into_iter().flatten();
+        let ids = HolderIds {
+            process_ids: [lock.process_id].into(),
+            ancestor_ids: ancestor_ids.collect(),
+        };
+        let group = self.locks.lock().holder_groups.get_group(ids);
+        self.record_open_files(&group);
+        self.write_back_holders_pages(&group, inodes).await;
     }
 
     /// Runs `flush`, a `close` of `handle_id` by `thread_id`. If that is its last one, the release that
@@ -93,7 +91,7 @@ impl FileSystem {
             return None;
         }
         let (target, ended_at) = (get_lock_target(inode), Arc::default());
-        let holders = {
+        let group = {
             let locks = &mut *self.locks.lock();
             let fence = locks.fences.get_mut(&target)?;
             fence.last_close.take_if(|close| close.handle_id == handle_id);
@@ -105,13 +103,14 @@ impl FileSystem {
             }
             let ended_at = Arc::clone(&ended_at);
             fence.last_close = Some(LastClose { handle_id, ended_at, has_released: false });
-            fence.holders.clone()
+            fence.holders.group.clone()
         };
         // Each child closes the descriptor that it has inherited, and that is rarely the last one.
-        if !holders.process_ids.contains(&self.processes.find_process_id(thread_id).unwrap_or(0)) {
+        if !group.ids.process_ids.contains(&self.processes.find_process_id(thread_id).unwrap_or(0))
+        {
             return None;
         }
-        Box::pin(self.write_back_holders_pages(&holders, self.list_other_mappings(&target))).await;
+        Box::pin(self.write_back_holders_pages(&group, self.list_other_mappings(&target))).await;
         Some(ended_at)
     }
 

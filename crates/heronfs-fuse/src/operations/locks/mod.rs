@@ -34,6 +34,7 @@ pub(super) struct MountLocks {
     /// The files that have a lock or a [`FileReference`], each with its number of references.
     files: HashMap<LockTarget, (Arc<LockedFile>, usize)>,
     fences: HashMap<LockTarget, fence::Fence>,
+    holder_groups: holders::HolderGroups,
     write_outages: outage::WriteOutages,
     unlocked_reads: observed_versions::UnlockedReads,
 }
