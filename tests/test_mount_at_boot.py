@@ -5,12 +5,14 @@ import re
 import select
 import shlex
 import shutil
+import signal
 import socket
 import subprocess
+from pathlib import Path
 
 import pytest
 
-from local_cluster import BINARY, REPOSITORY, TIMEOUT_S, wait_until
+from local_cluster import BINARY, REPOSITORY, TIMEOUT_S, pause_processes, wait_until
 
 UNIT = (REPOSITORY / "packaging/heronfs-mount.service").read_text()
 
@@ -57,7 +59,6 @@ def test_background_mount_fails_like_one_in_the_foreground(environment, tmp_path
     assert actual.returncode != 0 and not (tmp_path / "mount").is_mount()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
 def test_background_mount_closes_the_descriptors_of_its_caller(environment, tmp_path):
     reader, writer = os.pipe()
     argv = [BINARY, "mount", "--background", tmp_path / "mount"]
@@ -67,6 +68,44 @@ def test_background_mount_closes_the_descriptors_of_its_caller(environment, tmp_
         is_closed = bool(select.select([reader], [], [], 1)[0])
     subprocess.run(["fusermount3", "-u", tmp_path / "mount"], check=True)
     assert is_closed
+
+
+def list_children(process_id):
+    return subprocess.run(["pgrep", "-P", str(process_id)], capture_output=True).stdout.split()
+
+
+def test_background_mount_leaves_the_working_directory_of_its_caller(environment, tmp_path, prefix):
+    def list_users():
+        links = Path("/proc").glob("[0-9]*/cwd")
+        return [link for link in links if os.path.realpath(link) == str(tmp_path / "bin")]
+
+    argv = [BINARY, "mount", "--background", "--cache-dir", "../cache", "../mount"]
+    (tmp_path / "cache").mkdir()
+    subprocess.run(argv, env=environment, cwd=tmp_path / "bin", check=True, timeout=TIMEOUT_S)
+    try:
+        assert list_users() == []
+        (tmp_path / "mount/data" / prefix).write_bytes(b"content")
+        assert list((tmp_path / "cache").glob("heronfs-spool-*"))
+    finally:
+        subprocess.run(["fusermount3", "-u", tmp_path / "mount"], check=True)
+
+
+@pytest.mark.parametrize("kill", [os.killpg, os.kill])
+def test_interrupted_background_mount_leaves_no_mount(cluster, environment, tmp_path, kill):
+    argv = [BINARY, "mount", "--background", "--subdir=/data", tmp_path / "mount"]
+    try:
+        with (
+            pause_processes(cluster.list_peer_process_ids()),
+            subprocess.Popen(argv, env=environment, process_group=0) as caller,
+        ):
+            wait_until(lambda: (tmp_path / "log").exists(), "the logger")
+            # An automounter lets only this group reach the mount point.
+            group_ids = {os.getpgid(int(child_id)) for child_id in list_children(caller.pid)}
+            kill(caller.pid, signal.SIGTERM)
+        wait_for_daemons(tmp_path, 1)
+        assert caller.pid in group_ids and not (tmp_path / "mount").is_mount()
+    finally:
+        subprocess.run(["fusermount3", "-u", "-q", tmp_path / "mount"], check=False)
 
 
 @pytest.fixture
@@ -153,3 +192,10 @@ def test_commands_of_the_user_unit_notify_once_the_mount_is_usable(cluster, tmp_
             assert manager.recv(256).startswith(b"READY=1\n")
             assert "data" in os.listdir(tmp_path / "heronfs")
     assert (daemon.returncode, (tmp_path / "heronfs").is_mount()) == (0, False)
+    assert (tmp_path / "heronfs").stat().st_mode & 0o222 == 0
+
+
+def test_login_waits_for_the_user_unit():
+    # With the default dependencies, this order would be a cycle.
+    assert re.search(r"^Before=.*\bbasic\.target\b", UNIT, re.MULTILINE)
+    assert "\nDefaultDependencies=no\n" in UNIT

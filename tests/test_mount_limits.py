@@ -78,7 +78,8 @@ def test_mount_with_more_mappings_than_tasks_answers_and_ends_leases(
         assert reader.read_byte() == "a"
         with limit_tasks([daemon.pid, find_watchdog(daemon)], spare_count):
             directory.write_remote("file", b"b")
-            subprocess.run(["sync", mount_point], check=True, timeout=TIMEOUT_S)
+            # `run` would wait for a blocked call, which only the end of the limit releases.
+            assert subprocess.Popen(["sync", mount_point]).wait(TIMEOUT_S) == 0
             assert subprocess.check_output(["cat", path / "file"], timeout=TIMEOUT_S) == b"b"
             wait_until(lambda: reader.read_byte() == "SIGBUS", "the end of the lease")
 

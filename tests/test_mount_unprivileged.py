@@ -20,7 +20,8 @@ def test_unprivileged_user_mounts_if_the_device_permits_it(cluster, prefix):
     user = pwd.getpwnam("nobody")
     with tempfile.TemporaryDirectory(dir="/tmp") as name:
         home, mount_point = Path(name), Path(name) / "mount"
-        mount_point.mkdir()
+        # As the user unit creates it.
+        mount_point.mkdir(0o500)
         shutil.copy(BINARY, home / "heronfs")
         shutil.copy(cluster.environment["HERONFS_CREDENTIAL"], home / "user.pem")
         for path in home, *home.iterdir():
@@ -43,3 +44,4 @@ def test_unprivileged_user_mounts_if_the_device_permits_it(cluster, prefix):
                 daemon.terminate()
         assert daemon.returncode == 0
         assert name not in Path("/proc/mounts").read_text()
+        assert stat.S_IMODE(mount_point.stat().st_mode) == 0o500

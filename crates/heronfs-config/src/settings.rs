@@ -112,7 +112,9 @@ impl Settings {
         let is_sharing = self.no_share != Some(true);
         ClientConfig {
             zone: self.zone.clone().unwrap_or_default().0,
-            cache_directory: self.cache_dir.clone(),
+            // A background mount leaves its working directory.
+            cache_directory: (self.cache_dir.clone())
+                .map(|path| std::path::absolute(&path).unwrap_or(path)),
             cache_size: self.cache_size.map(|size| size.0),
             sharing: if is_sharing {
                 Sharing::Enabled(self.share_listen)

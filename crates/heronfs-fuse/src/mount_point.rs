@@ -1,26 +1,32 @@
 //! The checks of a mount point that precede a mount.
 
-use std::fs::{File, TryLockError};
+use std::fs::{File, Permissions, TryLockError};
 use std::io;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use procfs::process::Process;
-use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
+use rustix::fs::{AtFlags, CWD, Dir, StatxAttributes, StatxFlags, statx};
 
 use crate::unmount_watch::read_device_number;
 
 /// The file system type of a mount, as the kernel lists it.
 const FILE_SYSTEM_TYPE: &str = "fuse.heronfs";
+const OWNER_WRITE_BIT: u32 = 0o200;
 const LOCK_TIMEOUT: Duration = Duration::from_secs(10);
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// A directory without a live mount of heronfs. Another daemon waits until this is dropped.
 pub(crate) struct FreeMountPoint {
     pub absolute_path: PathBuf,
-    _lock: File,
+    /// It is locked, and stays the local directory once the mount covers it.
+    directory: File,
+    /// The permissions to restore. A read-only mount point takes no files while it is not mounted, but
+    /// `fusermount3` needs a writable one.
+    read_only_permissions: Option<Permissions>,
 }
 
 impl FreeMountPoint {
@@ -29,7 +35,7 @@ impl FreeMountPoint {
         detach_dead_mount(path)?;
         // Unlike `.`, the absolute path leads to a mount that covers the working directory.
         let absolute_path = path.canonicalize()?;
-        let (path, lock) = (&absolute_path, lock_directory(&absolute_path)?);
+        let (path, directory) = (&absolute_path, lock_directory(&absolute_path)?);
         let mounts = Process::myself().and_then(|it| it.mountinfo()).map_err(io::Error::other)?;
         let (major, minor) = read_device_number(path).unwrap_or_default();
         let device = format!("{major}:{minor}");
@@ -40,7 +46,39 @@ impl FreeMountPoint {
                 "heronfs is already mounted there; unmount it first with `fusermount3 -u`";
             return Err(io::Error::new(io::ErrorKind::ResourceBusy, message));
         }
-        Ok(Self { absolute_path, _lock: lock })
+        let mut mount_point = Self { absolute_path, directory, read_only_permissions: None };
+        mount_point.make_writable().map(|()| mount_point)
+    }
+
+    fn make_writable(&mut self) -> io::Result<()> {
+        let (metadata, user_id) = (self.directory.metadata()?, rustix::process::geteuid());
+        if metadata.mode() & OWNER_WRITE_BIT == 0
+            && metadata.uid() == user_id.as_raw()
+            && !user_id.is_root()
+        {
+            let permissions = Permissions::from_mode(metadata.mode() | OWNER_WRITE_BIT);
+            self.directory.set_permissions(permissions)?;
+            self.read_only_permissions = Some(metadata.permissions());
+        }
+        Ok(())
+    }
+}
+
+impl Drop for FreeMountPoint {
+    fn drop(&mut self) {
+        let mount_point = self.absolute_path.display();
+        if let Some(permissions) = self.read_only_permissions.take()
+            && let Err(error) = self.directory.set_permissions(permissions)
+        {
+            tracing::warn!(%mount_point, %error, "cannot make the mount point read-only again");
+        }
+        let entries = Dir::read_from(&self.directory).into_iter().flatten().flatten();
+        let mut names = entries.map(|entry| entry.file_name().to_string_lossy().into_owned());
+        if let Some(name) = names.find(|name| name != "." && name != "..") {
+            let message =
+                "the mount point has local files, which the mount hides and does not store";
+            tracing::warn!(%mount_point, name, "{message}");
+        }
     }
 }
 

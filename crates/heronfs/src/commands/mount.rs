@@ -64,9 +64,8 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
     if !arguments.detached {
         return serve(arguments, context, || crate::systemd::notify_ready("mounted")).await;
     }
-    rustix::process::setsid()?;
-    let result = serve(arguments, context, || background::report_start(None)).await;
-    result.inspect_err(|error| background::report_start(Some(error)))
+    let result = serve(arguments, context, background::report_readiness).await;
+    result.inspect_err(background::report_failure)
 }
 
 async fn serve(arguments: Arguments, context: &Context, report_ready: fn()) -> anyhow::Result<()> {
@@ -78,6 +77,10 @@ async fn serve(arguments: Arguments, context: &Context, report_ready: fn()) -> a
         return run_watchdog().context("the watchdog of the mount failed");
     }
     let client = context.connect_daemon(&context.load_credential()?).await?;
+    let mount_point = &std::path::absolute(&arguments.mount_point)?;
+    if arguments.detached {
+        background::release_inherited_resources()?;
+    }
     let spool_directory = client.config().cache_directory.clone();
     let subdirectory = match arguments.subdir {
         Some(path) => tokio::select! {
@@ -111,7 +114,6 @@ async fn serve(arguments: Arguments, context: &Context, report_ready: fn()) -> a
     let cache = client.open_private_cache(&options.spool_directory);
     let _cache = cache.inspect_err(|error| tracing::warn!(%error, "mounting without a cache"));
 
-    let mount_point = &arguments.mount_point;
     let on_ready = || {
         tracing::info!(mount_point = %mount_point.display(), "mounted");
         report_ready();
