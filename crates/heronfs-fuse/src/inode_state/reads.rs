@@ -16,7 +16,7 @@ use super::{ALL_PAGES, DraftKind, Handle, InodeState, Link, Output, RaiseSignals
 use crate::errno::Result;
 
 /// How often the lease is checked. A deadline is not extended by less than this.
-const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
+pub(super) const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 /// The kernel needs a significant part of the lease's margin to drop this many mapped bytes.
 pub(crate) const LARGE_CACHE_BYTES: u64 = 128 << 20;
 /// The lease on a large cache is checked this often, so that its renewal precedes its early deadline.

@@ -12,6 +12,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rustix::fs::OFlags;
 
+use super::reads::RENEWAL_INTERVAL;
 use super::*;
 use crate::errno::Result;
 use crate::lock_table::{Lock, LockOwnerId, WHOLE_FILE};
