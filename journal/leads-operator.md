@@ -1,0 +1,36 @@
+# Leads in the operator's tools
+
+A model tested these on the release build of 0.3.0. Its finds are the expected failures of `tests/test_known_operator_issues.py`, each with a file in `bugs/`.
+
+## Tried
+
+| lead | result |
+|---|---|
+| Real packages of 0.2.0 and 0.3.0, in a guest with Debian 12 and systemd | Held in 1 run: installation, upgrade, the documented downgrade, `finalize`, a watchdog's restart after the program was replaced, a second disk, a start without it, enrollment, "Data on another disk", removal, `retire` and purge. cargo-deb 2.0.0 packed the prebuilt programs, so a later release's maintainer scripts are untested. |
+| `storage-dirs` in the unit's sandbox | It works below `/mnt`. Below `/var/tmp` it [loses chunks](bugs/private-tmp-deletes-chunks.md), and below `/home` the peer does not start. |
+| The dashboard in a partition | Held: 7 partitions of 10 peers (two sides, only the client, only the peers, one-way), with a dashboard on each of two hosts. No sampled green headline disagreed with `fsck` or a write from its host, and each was green again after the repair. |
+| The quota's discards after an hour | Held: about 180 random commands in 3 hours of a guest, whose idle time QEMU skipped (`-icount shift=0,sleep=off`), with one restart. Each of 46 discarded versions was an hour old and the oldest, and a successful write discarded it. Every other version and each snapshot kept its bytes. |
+| `fsck` beside the deletion of a snapshot | [A find](bugs/fsck-omits-file-of-deleted-snapshot.md), for the latest snapshot and not the oldest. |
+| `fsck` of snapshots after random renames and removals, with every chunk removed | It reported as many files as with intact chunks in 12 volumes. See the next row. |
+| Real directories named `.snap` | In 2 of those volumes, `snapshot list` printed a path that does not resolve: that of a snapshot at or below a real `.snap`. In one, `fsck` printed no path that leads to two of the files. In a third, `snapshot restore` exited 6 at an entry named `.snap`. Seen once, and not reduced. |
+| The documented backup beside the deletion of its snapshot | Held in 12 runs: `sync --delete` was complete or exited 3, and removed no file of the copy. |
+| `snapshot restore` removes before it copies | [A find](bugs/snapshot-restore-stops-at-lost-files.md). One lost file did not keep 1,000 others from returning. |
+| `restore -r --delete` and a rotated log | [A find](bugs/restore-deletes-renamed-open-file.md). |
+| Another cluster's export | It was imported, and then blocked the right export and `volume delete`. That is [fixed](bugs/export-of-another-cluster-is-imported.md). |
+| `credential revoke` of a revoked machine's name | [A find](bugs/revoke-selects-revoked-machine.md). |
+| Tokens of a revoked administrator | They still enroll machines. No document promises otherwise, but `credential revoke` should cancel or list them. |
+| `credential token --max-ring-positions 200` | It is accepted, although the limit is 64. |
+| `retire` of a peer with an absent storage directory | It exits 4 as documented, but the peer has begun to retire, and moves its other chunks away. Seen once. |
+| `umount` of a storage directory's disk under the unit | It succeeds, and the peer keeps its chunks through the bind mount of `ReadWritePaths`, without a warning. Seen once. |
+
+## Not tried
+
+- `volume retention NAME 30` means 30 s, and so discards nearly every retained version at once. `protect --until` refuses a number without a unit; this command and `--at` do not.
+- `snapshot restore` and `restore -r` skip a current file whose hash and attributes match, also if its chunks are lost and those of the earlier version are not.
+- `volume import` asks only registered voters for a later state. A former voter with a later kept copy refuses the pages, and the client tries the next peer.
+- A second discard of an index overwrites `index.corrupt` once the peer has the log of any group again, although the first file may be the only copy of another group.
+- A repeat of `snapshot delete` after an unknown outcome deletes the younger of two snapshots with one name.
+- `fsck --only-always-on` exits 0 for an index that accepts no writes at present.
+- `volume encrypt` and `purge` report a reclaim that an unconfirmed recovery suspends.
+- The peer exits 0 when logind announces a shutdown, and stays off if that shutdown then fails. A cancelled `shutdown +5` does not stop it.
+- `snapshot restore` orders no SQLite journal, so an interrupted run can combine a database and a journal of different times.
