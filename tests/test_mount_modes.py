@@ -22,6 +22,7 @@ CALLERS = {
     "backup": ["setpriv", "--bounding-set=-all,+dac_read_search", "--inh-caps=-all"],
     "group member": [*AS_OTHER, "--groups=0"],
     "other": [*AS_OTHER, "--clear-groups"],
+    "set-user-ID root": ["setpriv", "--ruid=65534", "--regid=65534", "--clear-groups"],
     "root of another namespace": [*AS_OTHER, "--clear-groups", "unshare", "--map-root-user"],
 }
 FILE_MODES = (0o444, 0o600, 0o066, 0o640, 0o606, 0o711, 0o4777)

@@ -153,7 +153,6 @@ def test_restore_opens_no_later_directory_and_reports_its_mode(directory):
     assert (directory / "d").stat().st_mode & 0o777 == 0o700
 
 
-@pytest.mark.xfail(strict=True, reason="a missing parent of the argument gets the default mode")
 def test_undelete_below_a_removed_private_directory_keeps_it_private(directory):
     directory.write_remote("private/file", b"secret")
     (directory / "private").chmod(0o700)

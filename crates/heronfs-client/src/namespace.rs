@@ -6,7 +6,7 @@ use futures::stream::{self, Stream, TryStreamExt};
 use heronfs_proto::index::{
     Attributes, CommandId, Condition, Destination, Entry, IndexError, ListedEntry, ListedVersion,
     MAX_PAGE_LENGTH, Mutation, OpenFileCommit, Outcome, Page, Query, RemoveMode, RenameRecord,
-    Reply, RetiredEntry, UnixTime, VersionId,
+    Reply, RetiredEntry, UnixTime, VersionId, restrict_mode,
 };
 use heronfs_proto::path::{Name, RemotePath, VolumePath};
 use heronfs_proto::{BootTime, FeatureLevel};
@@ -180,6 +180,18 @@ impl Client {
         let mut renames: Vec<_> = pages.try_collect().await?;
         renames.sort_by_key(RenameRecord::get_order);
         Ok(renames)
+    }
+
+    /// Returns the mode for a copy of `source` at `path`, which is no more open than the entry there.
+    pub async fn compute_copy_mode(&self, source: &Entry, path: &RemotePath) -> Result<u32> {
+        match self.stat(path).await {
+            Ok(_) if !source.is_file() && !source.is_directory() => Ok(source.mode),
+            Ok(existing) => Ok(restrict_mode(source.mode, existing.mode)),
+            Err(Error::Index(IndexError::NotFound(_) | IndexError::NotADirectory(_))) => {
+                Ok(source.mode)
+            }
+            Err(error) => Err(error),
+        }
     }
 
     /// Creates a directory. With [`Condition::Always`], an existing directory is a success.

@@ -69,8 +69,11 @@ impl Credentials {
         owner: EntryOwner,
         set: CapabilitySet,
     ) -> bool {
-        let answer =
-            processes.has_any_capability(self.thread_id, set, (owner.user_id, owner.group_id));
+        let answer = processes.has_any_capability(
+            (self.thread_id, self.user_id),
+            set,
+            (owner.user_id, owner.group_id),
+        );
         answer.unwrap_or(self.user_id == Some(0))
     }
 }

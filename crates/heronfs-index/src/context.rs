@@ -1,6 +1,6 @@
 //! What a group needs from its peer: the time, the database, random numbers and the output queue.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -34,6 +34,7 @@ pub(crate) struct Host {
     /// The highest level that the state of a group has shown to be finalized.
     pub(crate) stored_feature_level: FeatureLevel,
     pub(crate) has_led: bool,
+    pub(crate) revoked_names: BTreeSet<String>,
     pub(crate) limits: CatchUpLimits,
     pub(crate) availability: Availability,
     pub(crate) history: History,
@@ -57,6 +58,7 @@ impl Host {
             feature_level: FeatureLevel::LEVEL_2,
             stored_feature_level: FeatureLevel::MIN,
             has_led: false,
+            revoked_names: BTreeSet::new(),
             limits: CatchUpLimits::default(),
             availability: Availability::Available,
             history: History::default(),

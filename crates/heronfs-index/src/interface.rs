@@ -73,6 +73,8 @@ pub enum IndexInput {
     Address(Contact),
     /// A hint that a peer is down: the failure detector says so, or it refused a connection.
     PeerDown(PeerId),
+    /// The revoked credentials. A leader refuses their requests, which an uninformed voter may hold.
+    RevokedNames(Vec<String>),
     /// This peer starts or stops leaving or retiring.
     SetAvailability(Availability),
     /// The advertised address of this peer has changed.

@@ -20,7 +20,7 @@ use std::time::Duration;
 use heronfs_proto::consensus::{
     Availability, Configuration, LogPosition, MemberId, MemberState, MessageBody,
 };
-use heronfs_proto::index::{IndexRequest, Query};
+use heronfs_proto::index::{IndexError, IndexRequest, Query};
 use heronfs_proto::{BootTime, Contact, Identity};
 use raft::eraftpb::MessageType;
 
@@ -108,6 +108,10 @@ impl Leader {
         request: IndexRequest,
     ) {
         match request {
+            _ if context.host.revoked_names.contains(&identity.name) => {
+                let reason = format!("credential {:?} is revoked", identity.name);
+                origin.reply(context, IndexError::Refused(reason).into())
+            }
             IndexRequest::Query { query: Query::Lease(request), .. } => {
                 let group = (node, &self.followers);
                 self.proposals.leases.queue_request(context, group, origin, identity, request)

@@ -152,6 +152,9 @@ impl IndexService {
                     Ok(())
                 });
             }
+            IndexInput::RevokedNames(names) => {
+                self.host.revoked_names = names.into_iter().collect()
+            }
             IndexInput::PeerDown(peer_id) => {
                 let groups = self.groups.iter_mut();
                 let affected = groups.filter_map(|(key, group)| {

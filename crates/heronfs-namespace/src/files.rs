@@ -58,6 +58,8 @@ impl WritableState<'_> {
                     if destination.path.is_anchor() {
                         (entry.mode, entry.metadata) =
                             (node.entry.mode, node.entry.metadata.clone());
+                    } else if self.rules >= ReplayRules::LEVEL_4 {
+                        entry.mode = node.entry.mode;
                     }
                     let is_append = matches!(destination.condition, Condition::AppendTo(_));
                     if self.rules >= ReplayRules::LEVEL_2
@@ -135,7 +137,10 @@ impl WritableState<'_> {
             is_edit: false,
             ..entry
         };
-        self.install_version(destination, copy, attributes)
+        // A copy to a path has the mode of its source, also if it replaces a file.
+        let source_mode = Some(copy.mode).filter(|_| !destination.path.is_anchor());
+        let attributes = Attributes { mode: attributes.mode.or(source_mode), ..attributes.clone() };
+        self.install_version(destination, copy, &attributes)
     }
 
     pub fn create_directory(

@@ -1,8 +1,8 @@
 //! Removal of entries and of subtrees.
 
 use heronfs_proto::index::{
-    CommandId, Condition, Entry, IndexError, Outcome, RemoveMode, Retirement, RetirementCause,
-    VersionId,
+    CommandId, Condition, DEFAULT_DIRECTORY_MODE, Entry, IndexError, Outcome, RemoveMode,
+    Retirement, RetirementCause, VersionId,
 };
 use heronfs_proto::path::VolumePath;
 
@@ -180,6 +180,8 @@ impl WritableState<'_> {
         while let Some(parent) = location.get_parent()
             && let Some(node) = self.find_node(&parent)?
             && node.entry.is_implicit()
+            // The next object would create it again without the mode that a user has set.
+            && (self.rules < ReplayRules::LEVEL_4 || node.entry.mode == DEFAULT_DIRECTORY_MODE)
             && self.is_unused_directory(&node.entry)?
             && self.find_contained_protection(&parent.path)?.is_none()
         {

@@ -1,10 +1,12 @@
 //! The directory tree: path resolution, and linking and unlinking of entries.
 
 use heronfs_proto::index::{
-    Condition, Destination, Entry, EntryKind, IndexError, NodeHistory, RetirementCause, VersionId,
+    Condition, DEFAULT_DIRECTORY_MODE, Destination, Entry, EntryKind, IndexError, NodeHistory,
+    RetirementCause, VersionId, restrict_mode,
 };
 use heronfs_proto::path::{VolumePath, validate_path_size};
 
+use crate::ReplayRules;
 use crate::error::{Failure, Result};
 use crate::keys;
 use crate::records::{Node, SubtreeBound};
@@ -172,6 +174,7 @@ impl WritableState<'_> {
                 return Err(self.refuse(IndexError::NotFound, &location.path));
             }
             let parent = Entry {
+                mode: self.compute_parent_mode(&location.path)?,
                 history: NodeHistory::CreatedImplicitly,
                 ..self.allocate_entry(EntryKind::Directory)
             };
@@ -183,6 +186,17 @@ impl WritableState<'_> {
         self.check_condition(&location.path, existing.as_ref(), destination.condition)?;
         self.take_name_reservation(&location, destination.condition)?;
         Ok((location, existing))
+    }
+
+    /// From level 4, a missing parent is no more open than the newest retained directory at `path`.
+    fn compute_parent_mode(&self, path: &VolumePath) -> Result<u32> {
+        if self.rules >= ReplayRules::LEVEL_4
+            && let Some((_, version)) = self.get_first(keys::history_at(path, true))?
+        {
+            let removed = self.get_retired_entry(version)?.entry;
+            return Ok(restrict_mode(DEFAULT_DIRECTORY_MODE, removed.mode));
+        }
+        Ok(DEFAULT_DIRECTORY_MODE)
     }
 
     /// Stores the new `entry` at `location`, which is free.

@@ -160,6 +160,11 @@ impl Network {
         self.0.trust_store.revocations.contains(name)
     }
 
+    /// Returns a number that rises from 0 whenever a credential or a machine is revoked.
+    pub fn get_revocation_generation(&self) -> usize {
+        self.0.trust_store.revocations.get_generation()
+    }
+
     /// Returns the revocations that this process knows, in order.
     pub fn list_revocations(&self) -> Revocations {
         self.0.trust_store.revocations.list_entries()

@@ -115,9 +115,10 @@ async fn prepare_copy(
     let mut attributes = if is_replaced {
         build_attributes(headers)
     } else {
-        let headers = fetch_headers(client, source, entry).await?;
-        Attributes { mode: Some(entry.mode), ..build_attributes(&headers) }
+        build_attributes(&fetch_headers(client, source, entry).await?)
     };
+    attributes.mode =
+        Some(client.compute_copy_mode(entry, &key.path).await.map_err(convert_error)?);
     attributes.modified.get_or_insert_with(UnixTime::now);
     Ok(attributes)
 }

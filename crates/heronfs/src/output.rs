@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 use std::fmt::Display;
-use std::io::{self, BufWriter, Stdout, Write};
+use std::io::{self, BufWriter, IsTerminal, Stdout, Write};
 
 use heronfs_proto::index::{Entry, EntryKind, UnixTime};
 use heronfs_proto::path::RemotePath;
@@ -25,15 +25,21 @@ impl OutputError {
 pub struct Output {
     writer: BufWriter<Stdout>,
     is_json: bool,
+    is_terminal: bool,
 }
 
 impl Output {
     /// Opens standard output for JSON lines or for text.
     pub fn open(is_json: bool) -> Self {
-        Self { writer: BufWriter::new(io::stdout()), is_json }
+        Self {
+            writer: BufWriter::new(io::stdout()),
+            is_json,
+            is_terminal: io::stdout().is_terminal(),
+        }
     }
 
-    /// Writes `record` as one JSON line with `--json`, and otherwise `text` and a line end.
+    /// Writes `record` as one JSON line with `--json`, and otherwise `text` and a line end. No control
+    /// character of `text` but a line feed reaches a terminal.
     pub fn write_record(
         &mut self,
         record: &impl Serialize,
@@ -42,6 +48,8 @@ impl Output {
         if self.is_json {
             serde_json::to_writer(&mut self.writer, record).map_err(io::Error::from)?;
             Ok(writeln!(self.writer)?)
+        } else if self.is_terminal {
+            Ok(writeln!(self.writer, "{}", escape_lines(text))?)
         } else {
             Ok(writeln!(self.writer, "{text}")?)
         }
@@ -56,6 +64,7 @@ impl Output {
 /// Prints one line on standard error, in one write.
 pub fn print_message(message: impl Display) {
     let line_start = if crate::progress::is_bar_visible() { "\r\x1b[K" } else { "" };
+    let message = escape_lines(message);
     // There is nowhere else to report a failure of standard error.
     let _ = io::stderr().write_all(format!("{line_start}heronfs: {message}\n").as_bytes());
 }
@@ -69,6 +78,10 @@ pub fn escape_text(text: &str) -> Cow<'_, str> {
         if character.is_control() { character.escape_debug().to_string() } else { character.into() }
     };
     text.chars().map(escape_character).collect::<String>().into()
+}
+
+fn escape_lines(text: impl Display) -> String {
+    Vec::from_iter(text.to_string().split('\n').map(escape_text)).join("\n")
 }
 
 /// Formats `time` as RFC 3339 in UTC, to the second.

@@ -77,11 +77,27 @@ impl Client {
 
     /// Tells the root group to which users it may list `volume`.
     pub(super) async fn register_users(&self, volume: &Name) -> Result<()> {
-        let VolumeInfo { name, volume_id, sequence, grants, owners, .. } =
-            self.get_volume_info(volume).await?;
-        let users = grants.into_keys().collect();
-        let mutation = Mutation::SetVolumeUsers { name, volume_id, sequence, users, owners };
-        self.mutate(Group::Root, mutation).await.map(drop)
+        let mut info = self.get_volume_info(volume).await?;
+        loop {
+            let VolumeInfo { name, volume_id, sequence, grants, owners, .. } = info;
+            let users = grants.keys().cloned().collect();
+            let mutation = Mutation::SetVolumeUsers {
+                name,
+                volume_id,
+                sequence,
+                users,
+                owners: owners.clone(),
+            };
+            self.mutate(Group::Root, mutation).await?;
+            // An administrator's list also replaces a later one of an owner.
+            if self.network().identity().role != Role::Admin {
+                return Ok(());
+            }
+            info = self.get_volume_info(volume).await?;
+            if info.grants.keys().eq(grants.keys()) && info.owners == owners {
+                return Ok(());
+            }
+        }
     }
 
     fn list_registered_volumes(&self) -> impl Stream<Item = Result<VolumeRecord>> + Send + use<> {

@@ -2,7 +2,9 @@
 
 use futures::TryStreamExt;
 use futures::future::ready;
-use heronfs_proto::index::{Attributes, Condition, Entry, IndexError, RemoveMode, Snapshot};
+use heronfs_proto::index::{
+    Attributes, Condition, Entry, IndexError, RemoveMode, Snapshot, restrict_mode,
+};
 use heronfs_proto::path::{Name, RemotePath};
 
 use super::Difference;
@@ -22,6 +24,12 @@ pub struct RestorationSummary {
     pub previous_state: Option<Snapshot>,
 }
 
+/// Returns the options that create `directory` with its mode.
+fn build_options(directory: &Entry) -> WriteOptions {
+    let attributes = Attributes { mode: Some(directory.mode), ..Attributes::default() };
+    WriteOptions { attributes, ..WriteOptions::default() }
+}
+
 impl Client {
     /// Makes `directory` equal to its snapshot `name`, and creates it if it was removed. What that replaces
     /// or removes is retained. It is not atomic, and a repeat continues after an error.
@@ -35,13 +43,19 @@ impl Client {
         let target = match self.pin_directory(directory).await? {
             Some(target) => target,
             None => {
-                let entry = self.create_directory(directory, WriteOptions::default()).await?;
+                let entry = self.create_directory(directory, build_options(&root)).await?;
                 RemotePath::from_node(directory.volume.clone(), entry.node_id())
             }
         };
-        // A name must be free before it gets another type, and each new entry sets its parent's time.
-        let removed_count = self.remove_added_entries(&source, &target).await?;
-        let restored_count = self.copy_changed_entries(&source, &target).await?;
+        self.restrict_directory(&target, &self.stat(&target).await?, &root).await?;
+        // A name must be free before it gets another type.
+        let mut removed_count = self.remove_added_entries(&source, &target, true).await?;
+        // No file is exposed in a directory with other permissions, also after an interruption.
+        let mut restored_count = self.prepare_directories(&source, &target).await?;
+        restored_count += self.copy_changed_files(&source, &target).await?;
+        // An added entry can be the only current copy of a file that was moved.
+        removed_count += self.remove_added_entries(&source, &target, false).await?;
+        // Each of those changes has set the time of its parent.
         self.restore_directory_attributes(&source, &target, root).await?;
         Ok(RestorationSummary { restored_count, removed_count, previous_state })
     }
@@ -62,7 +76,13 @@ impl Client {
         self.create_snapshot(directory, &name).await.map(Some)
     }
 
-    async fn remove_added_entries(&self, source: &RemotePath, target: &RemotePath) -> Result<u64> {
+    /// With `is_type_change`, removes only the entries at whose paths the snapshot has another type.
+    async fn remove_added_entries(
+        &self,
+        source: &RemotePath,
+        target: &RemotePath,
+        is_type_change: bool,
+    ) -> Result<u64> {
         let mut removed_prefix: Option<String> = None;
         let is_removal_root = move |pair: &Difference| {
             let is_root = pair.old.is_none()
@@ -73,6 +93,12 @@ impl Client {
             is_root
         };
         self.apply_to_pairs(source, target, is_removal_root, |pair| async move {
+            if is_type_change {
+                match self.stat(&source.join(&pair.path)?).await {
+                    Err(Error::Index(IndexError::NotFound(_))) => return Ok(0),
+                    result => result?,
+                };
+            }
             let mode = if pair.is_directory() { RemoveMode::Recursive } else { RemoveMode::File };
             match self.remove(&target.join(&pair.path)?, mode, Condition::Always).await {
                 Err(Error::Index(IndexError::NotFound(_))) => Ok(0),
@@ -82,17 +108,44 @@ impl Client {
         .await
     }
 
-    async fn copy_changed_entries(&self, source: &RemotePath, target: &RemotePath) -> Result<u64> {
-        let is_needed = |pair: &Difference| {
-            pair.old.is_some() && (pair.new.is_none() || !pair.is_directory() && pair.is_change())
-        };
+    /// Removes the permissions of the directory `current` at `path` that `restored` lacks.
+    async fn restrict_directory(
+        &self,
+        path: &RemotePath,
+        current: &Entry,
+        restored: &Entry,
+    ) -> Result<()> {
+        let mode = restrict_mode(current.mode, restored.mode);
+        if mode != current.mode {
+            let attributes = Attributes { mode: Some(mode), ..Attributes::default() };
+            self.set_attributes(path, Condition::Always, attributes).await?;
+        }
+        Ok(())
+    }
+
+    /// Creates the missing directories and restricts the others. Returns the number of the former.
+    async fn prepare_directories(&self, source: &RemotePath, target: &RemotePath) -> Result<u64> {
+        self.apply_to_pairs(source, target, Difference::is_directory, |pair| async move {
+            let path = target.join(&pair.path)?;
+            match (pair.old, pair.new) {
+                (Some(old), None) => {
+                    self.create_directory(&path, build_options(&old)).await.map(|_| 1)
+                }
+                (Some(old), Some(new)) => {
+                    self.restrict_directory(&path, &new, &old).await.map(|()| 0)
+                }
+                (None, _) => Ok(0),
+            }
+        })
+        .await
+    }
+
+    async fn copy_changed_files(&self, source: &RemotePath, target: &RemotePath) -> Result<u64> {
+        let is_needed =
+            |pair: &Difference| pair.old.is_some() && !pair.is_directory() && pair.is_change();
         self.apply_to_pairs(source, target, is_needed, |pair| async move {
-            let (path, options) = (target.join(&pair.path)?, WriteOptions::default());
-            match pair.is_directory() {
-                true => self.create_directory(&path, options).await?,
-                false => self.copy(&source.join(&pair.path)?, None, &path, options).await?,
-            };
-            Ok(1)
+            let (from, to) = (source.join(&pair.path)?, target.join(&pair.path)?);
+            self.copy(&from, None, &to, WriteOptions::default()).await.map(|_| 1)
         })
         .await
     }

@@ -135,10 +135,11 @@ impl ProcessTable {
     }
 
     /// Returns whether `thread_id` has one of `capabilities` for the files of a user and a group, both of
-    /// which its user namespace must map.
+    /// which its user namespace must map. That is unknown if its request has another user than the thread,
+    /// because `access` substitutes the real user and the capabilities of that.
     pub(crate) fn has_any_capability(
         self,
-        thread_id: u32,
+        (thread_id, request_user_id): (u32, Option<u32>),
         capabilities: CapabilitySet,
         (user_id, group_id): (u32, u32),
     ) -> Option<bool> {
@@ -152,7 +153,13 @@ impl ProcessTable {
                         if (first..first + count).contains(&id.into()))
                 })
         };
-        let effective = parse_field(&self.read_status(thread_id)?, "CapEff:", 16)?;
+        let status = self.read_status(thread_id)?;
+        let file_system_user_id =
+            find_field(&status, "Uid:")?.split_whitespace().nth(3)?.parse().ok()?;
+        if request_user_id.is_some_and(|id: u32| id != file_system_user_id) {
+            return None;
+        }
+        let effective = parse_field(&status, "CapEff:", 16)?;
         let is_effective = effective & capabilities.bits() != 0;
         Some(is_effective && maps_id("uid_map", user_id) && maps_id("gid_map", group_id))
     }
@@ -177,7 +184,7 @@ mod tests {
         for (table, id) in [(ProcessTable { root: None }, own_id), (visible, 0)] {
             assert_eq!((table.list_ancestry(id), table.find_session_id(id)), (None, None));
             assert_eq!(table.has_supplementary_group(id, 0), None);
-            assert_eq!(table.has_any_capability(id, CapabilitySet::all(), (0, 0)), None);
+            assert_eq!(table.has_any_capability((id, None), CapabilitySet::all(), (0, 0)), None);
             assert_eq!(table.find_working_directory(id), None);
             assert_eq!(table.has_duplicate(table.describe_opener(id, id), id, 1).await, None);
             assert!(table.may_be_exiting(id) && table.iter_open_inodes(id).next().is_none());

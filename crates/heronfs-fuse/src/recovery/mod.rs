@@ -175,7 +175,12 @@ impl RecoveryDirectory {
         let added_bytes = measure_file(&path) + measure_file(&get_list_path(&path));
         self.used_bytes.fetch_add(added_bytes, Ordering::Relaxed);
         let (recovery_path, remote_path) = (path.display(), description.map(|it| &it.display_path));
-        tracing::error!(path = remote_path, error = %reason, %recovery_path, "cannot commit a file; its writes are kept");
+        tracing::error!(
+            path = remote_path,
+            error = reason.to_string(),
+            recovery_path = recovery_path.to_string(),
+            "cannot commit a file; its writes are kept"
+        );
         Ok(path)
     }
 

@@ -193,3 +193,17 @@ fn follower_alone_reports_a_live_blob_but_not_a_dead_one() {
     let result = cluster.call(voters[1], request).result;
     assert_eq!(result, Ok(Reply::BlobStatuses(vec![BlobStatus::Dead])));
 }
+
+#[test]
+fn leader_refuses_the_forwarded_request_of_a_revoked_credential() {
+    let mut cluster = Cluster::with_group(1, 3);
+    let voters = cluster.list_voters();
+    let request = cluster.build_write(voters[1], vec![build_mkdir("a")]).unwrap();
+    cluster.inject(voters[0], IndexInput::RevokedNames(vec!["tester".to_owned()]));
+    let result = cluster.call(voters[1], request).result;
+    assert!(
+        matches!(&result, Err(IndexError::Refused(it)) if it.contains("revoked")),
+        "{result:?}"
+    );
+    assert_eq!(cluster.read(voters[1], "a"), Ok(false));
+}

@@ -189,7 +189,7 @@ async fn run_service(
 ) {
     let network = pool.network();
     let levels = network.watch_feature_level();
-    let mut batch = Vec::new();
+    let (mut batch, mut revocation_generation) = (Vec::new(), 0);
     loop {
         let delay = service.poll_timeout().map_or(Duration::MAX, |at| at - BootTime::now());
         if delay.is_zero() || !inputs.is_empty() {
@@ -203,6 +203,11 @@ async fn run_service(
             }
         }
         service.set_feature_level(FeatureLevel::LEVEL_2.max(*levels.borrow()));
+        let generation = network.get_revocation_generation();
+        if std::mem::replace(&mut revocation_generation, generation) != generation {
+            let input = IndexInput::RevokedNames(network.list_revocations().names);
+            service.handle_input(BootTime::now(), SystemTime::now().into(), input);
+        }
         for input in batch.drain(..) {
             queue_length.fetch_sub(1, Ordering::Relaxed);
             client_queue.release_slot(&input);

@@ -12,6 +12,15 @@ use super::{BlobSlice, Metadata, NodeHistory, Striping};
 use crate::codec::Since;
 use crate::{BlobId, FeatureLevel, Hash};
 
+/// The mode of a directory that is created without one.
+pub const DEFAULT_DIRECTORY_MODE: u32 = 0o755;
+
+/// Returns `mode` without the permissions of the group and of other users that `limit` lacks. A copy or
+/// a restoration applies this, so that no entry is more open than the one that it replaces or restores.
+pub fn restrict_mode(mode: u32, limit: u32) -> u32 {
+    mode & (limit | !0o077)
+}
+
 /// Wall-clock time in nanoseconds since 1970. No safety property depends on it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct UnixTime(pub i64);
@@ -181,7 +190,7 @@ impl Entry {
     pub fn new(version: VersionId, kind: EntryKind, created: UnixTime) -> Self {
         let (mode, size) = match &kind {
             EntryKind::File | EntryKind::SplicedFile { .. } => (0o644, 0),
-            EntryKind::Directory => (0o755, 0),
+            EntryKind::Directory => (DEFAULT_DIRECTORY_MODE, 0),
             EntryKind::Symlink { target } => (0o777, target.len() as u64),
         };
         Self {
@@ -243,7 +252,8 @@ impl Entry {
 /// Attributes to set. A field that is `None` keeps its value, or has its default in a new entry.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Attributes {
-    /// The permission bits. The default is 0o644 for a file and 0o755 for a directory.
+    /// The permission bits. The default is 0o644 for a file and 0o755 for a directory. From feature
+    /// level 4, new content keeps the mode of the file that it replaces.
     pub mode: Option<u32>,
     /// The modification time. The default is the time of the commit.
     pub modified: Option<UnixTime>,

@@ -3,9 +3,11 @@
 use anyhow::ensure;
 use clap::Args;
 use futures::TryStreamExt;
-use futures::future::try_join;
-use heronfs_client::{Client, Error, OpenOptions, WriteOptions};
-use heronfs_proto::index::{Attributes, Entry, EntryKind, IndexError, ListedEntry, VersionId};
+use futures::future::{Either, ready, try_join};
+use heronfs_client::{Client, Error, ErrorKind, OpenOptions, WriteOptions};
+use heronfs_proto::index::{
+    Attributes, DEFAULT_DIRECTORY_MODE, Entry, EntryKind, IndexError, ListedEntry, VersionId,
+};
 use heronfs_proto::path::RemotePath;
 
 use crate::context::Context;
@@ -46,7 +48,7 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
             let copy = client.copy(&from, version, &to, WriteOptions::default()).await?;
             return context.print_entry(&to, &copy);
         }
-        let copy = async |entry: &Entry| Ok(copy_entry(&client, &from, entry, &to).await?);
+        let copy = async |entry: &Entry| Ok(copy_entry(&client, &from, entry, &to, true).await?);
         let (_, copy) = follow_replacements(&client, &from, entry, version.is_some(), copy).await?;
         drop(progress);
         return context.print_entry(&to, &copy);
@@ -57,12 +59,14 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
         let error = Error::from(IndexError::AlreadyExists(from.to_string()));
         return Err(anyhow::Error::from(error).context(format!("cannot copy {from} into itself")));
     }
-    copy_entry(&client, &from, &entry, &to).await?;
+    let may_replace = !client.stat(&to).await.is_err_and(|it| it.kind() == ErrorKind::NotFound);
+    copy_entry(&client, &from, &entry, &to, may_replace).await?;
     let copy_descendant = async |ListedEntry { path, entry }| {
         let destination = to.join(path.strip_prefix(&from.path).unwrap_or_default())?;
         let source = from.with_path(path);
-        let copy =
-            async |entry: &Entry| Ok(copy_entry(&client, &source, entry, &destination).await?);
+        let copy = async |entry: &Entry| {
+            Ok(copy_entry(&client, &source, entry, &destination, may_replace).await?)
+        };
         let error = match follow_replacements(&client, &source, entry, false, copy).await {
             Ok((entry, _)) => return Ok(ItemOutcome::from_entry(&entry)),
             Err(error) => error,
@@ -70,18 +74,27 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
         let probe = try_join(client.stat(&from), client.check_writable(&to.volume));
         Err(isolate_unavailable_file(error, probe).await.context(format!("cannot copy {source}")))
     };
-    let results = client.list(&from, true).err_into().map_ok(copy_descendant);
+    // A concurrent child would create its directory with the default mode, so another mode precedes it.
+    let prepare_copy = async |listed: ListedEntry| {
+        if listed.entry.is_directory() && listed.entry.mode != DEFAULT_DIRECTORY_MODE {
+            return anyhow::Ok(Either::Left(ready(Ok(copy_descendant(listed).await?))));
+        }
+        Ok(Either::Right(copy_descendant(listed)))
+    };
+    let results = client.list(&from, true).err_into().and_then(prepare_copy);
     let concurrency = if is_transfer { MAX_CONCURRENT_TRANSFERS } else { MAX_CONCURRENT_COPIES };
     let summary = TransferSummary::collect(results.try_buffer_unordered(concurrency)).await?;
     drop(progress);
     summary.report(context)
 }
 
+/// If it `may_replace` an entry, the copy is no more open than that.
 async fn copy_entry(
     client: &Client,
     from: &RemotePath,
     entry: &Entry,
     to: &RemotePath,
+    may_replace: bool,
 ) -> Result<Entry, Error> {
     // An existing directory stays an S3 marker unless the source is one.
     let is_marker = |existing: Entry| !existing.is_plain_directory();
@@ -91,8 +104,8 @@ async fn copy_entry(
         false if from.volume == to.volume => Some(entry.copy_metadata()),
         false => Some(entry.copy_metadata_with_parts()),
     };
-    let attributes =
-        Attributes { mode: Some(entry.mode), modified: Some(entry.modified), metadata };
+    let mode = if may_replace { client.compute_copy_mode(entry, to).await? } else { entry.mode };
+    let attributes = Attributes { mode: Some(mode), modified: Some(entry.modified), metadata };
     let options = WriteOptions { attributes, ..WriteOptions::default() };
     let version = Some(entry.version);
     match &entry.kind {

@@ -1,7 +1,7 @@
 //! The changes that give a tree its earlier entries.
 
 use heronfs_client::has_same_content;
-use heronfs_proto::index::{Entry, UnixTime, VersionId};
+use heronfs_proto::index::{Entry, UnixTime, VersionId, restrict_mode};
 use heronfs_proto::path::{RemotePath, VolumePath};
 use serde::{Deserialize, Serialize};
 
@@ -9,8 +9,6 @@ use super::journals::get_database_path;
 use super::{Tree, format_exact_time, iterate_ancestors, quote_path};
 use crate::exit::RestoreError;
 use crate::spill::{SpillList, SpillMap, SpillSet};
-
-const NON_OWNER_PERMISSIONS: u32 = 0o077;
 
 /// What happens to a current entry that differs from the earlier tree.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -132,7 +130,7 @@ impl Plan {
         let mut filled_paths = None;
         for (path, current) in current.iter().filter(|(_, it)| it.is_directory()) {
             let Some(entry) = earlier.get(&path).filter(Entry::is_directory) else { continue };
-            let mode = current.mode & (entry.mode | !NON_OWNER_PERMISSIONS);
+            let mode = restrict_mode(current.mode, entry.mode);
             let list_filled_paths = || {
                 let paths =
                     self.writes.iter().flat_map(|(path, _)| iterate_ancestors(&path).skip(1));

@@ -6,7 +6,9 @@ use std::iter;
 
 use futures::{StreamExt, stream};
 use heronfs_client::{Client, Error, ErrorKind, WriteOptions};
-use heronfs_proto::index::{Attributes, Condition, Entry, IndexError, RemoveMode, VersionId};
+use heronfs_proto::index::{
+    Attributes, Condition, DEFAULT_DIRECTORY_MODE, Entry, IndexError, RemoveMode, VersionId,
+};
 use heronfs_proto::path::{RemotePath, VolumePath};
 use serde_json::json;
 
@@ -18,9 +20,6 @@ use crate::exit::print_error;
 use crate::output::{describe_entry, escape_text, print_message};
 use crate::spill::{SpillMap, SpillSet};
 use crate::transfer::{ItemOutcome, TransferSummary, isolate_unavailable_file};
-
-/// The mode of a directory that the index creates as a missing parent.
-const DEFAULT_DIRECTORY_MODE: u32 = 0o755;
 
 type Item = (VolumePath, Entry);
 

@@ -180,3 +180,34 @@ fn owner_grants_protects_and_purges_and_a_writer_cannot_undo_that() {
     as_writer("cat /data/raw/movie").expect_failure(DENIED, "permission denied");
     assert!(as_writer("ls --json /").expect_json_lines().is_empty());
 }
+
+#[test]
+fn grant_of_an_owner_is_listed_at_whichever_step_of_an_administrators_grant_it_runs() {
+    let (cluster, runtime) = (TestCluster::start(3), tokio::runtime::Runtime::new().unwrap());
+    create_user(&cluster, "helga", "owner");
+    let client = crate::administration::create_admin_client(&cluster, &runtime);
+    let volume = "data".parse().unwrap();
+    for step_index in 0.. {
+        let (student, guest) = (format!("student{step_index}"), format!("guest{step_index}"));
+        let mut grant =
+            std::pin::pin!(client.grant_access(&volume, &guest, heronfs_proto::Access::Write));
+        let mut poll_count = 0;
+        let poll_grant = std::future::poll_fn(|context| {
+            if poll_count == step_index {
+                let arguments = ["volume", "grant", "data", &student, "--access=write"];
+                run_as(&cluster, "helga", &arguments).expect_success();
+            }
+            poll_count += 1;
+            grant.as_mut().poll(context)
+        });
+        runtime.block_on(poll_grant).unwrap();
+        if poll_count <= step_index {
+            break;
+        }
+        create_credential(&cluster, "user", &student);
+        assert_eq!(
+            run_as(&cluster, &student, &["ls", "--json", "/"]).expect_json()["path"],
+            "/data"
+        );
+    }
+}
