@@ -18,6 +18,10 @@ A model tested these on the release build of 0.3.0. Its finds are the expected f
 | `restore -r --delete` and a rotated log | [A find](bugs/restore-deletes-renamed-open-file.md). |
 | Another cluster's export | It was imported, and then blocked the right export and `volume delete`. That is [fixed](bugs/export-of-another-cluster-is-imported.md). |
 | `credential revoke` of a revoked machine's name | [A find](bugs/revoke-selects-revoked-machine.md). |
+| A restore over an equal file that has lost its chunks | [A find](bugs/restore-skips-lost-equal-file.md). |
+| A second discard of the index database | [A find](bugs/second-discard-overwrites-only-copy.md). |
+| `sync --checksum` of a backup over a lost file that a snapshot also has | The current file returns. The snapshot's stays lost, so `fsck` exits 4 until the snapshot is deleted. Seen once. |
+| `volume retention NAME 30` | It means 30 s, as documented, and discards the retained versions without a question. `protect --until` refuses a number without a unit, and this command should too. |
 | Tokens of a revoked administrator | They still enroll machines. No document promises otherwise, but `credential revoke` should cancel or list them. |
 | `credential token --max-ring-positions 200` | It is accepted, although the limit is 64. |
 | `retire` of a peer with an absent storage directory | It exits 4 as documented, but the peer has begun to retire, and moves its other chunks away. Seen once. |
@@ -25,10 +29,7 @@ A model tested these on the release build of 0.3.0. Its finds are the expected f
 
 ## Not tried
 
-- `volume retention NAME 30` means 30 s, and so discards nearly every retained version at once. `protect --until` refuses a number without a unit; this command and `--at` do not.
-- `snapshot restore` and `restore -r` skip a current file whose hash and attributes match, also if its chunks are lost and those of the earlier version are not.
 - `volume import` asks only registered voters for a later state. A former voter with a later kept copy refuses the pages, and the client tries the next peer.
-- A second discard of an index overwrites `index.corrupt` once the peer has the log of any group again, although the first file may be the only copy of another group.
 - A repeat of `snapshot delete` after an unknown outcome deletes the younger of two snapshots with one name.
 - `fsck --only-always-on` exits 0 for an index that accepts no writes at present.
 - `volume encrypt` and `purge` report a reclaim that an unconfirmed recovery suspends.

@@ -7,7 +7,7 @@ import re
 import select
 import subprocess
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import pytest
@@ -15,7 +15,9 @@ import pytest
 from local_cluster import BINARY, REPOSITORY, Cluster, pause_processes, start_cluster, wait_until
 from test_known_issues import check_equal, expect_failure
 from test_restore import get_time, read_tree, run_restore
-from write_level_3_archive import EXPORT_RECIPIENT
+from write_level_3_archive import EXPORT_IDENTITY, EXPORT_RECIPIENT
+
+READY_PATTERN = r"the peer is ready.*address=(\S+)\n"
 
 
 def list_records(cluster: Cluster, *arguments: object) -> list[dict]:
@@ -27,10 +29,11 @@ def count_copies(cluster: Cluster, path: str) -> dict[str, int]:
     return json.loads(lines[-1])["chunks_by_copy_count"]
 
 
-def remove_all_chunk_files(cluster: Cluster) -> None:
+def remove_chunk_files(cluster: Cluster, is_selected=lambda blob_id: True) -> None:
     for data_directory in cluster.directory.glob("peers/*/data"):
         for chunk in list_records(cluster, "inspect", data_directory):
-            os.unlink(chunk["file"])
+            if is_selected(chunk["blob"]):
+                os.unlink(chunk["file"])
 
 
 @pytest.fixture
@@ -49,7 +52,7 @@ def start_peer(cluster: Cluster, *options: object, prefix: tuple = ()) -> Iterat
     environment = cluster.environment | {"NO_COLOR": "1"}
 
     def find_address() -> str | None:
-        match = re.search(r"the peer is ready.*address=(\S+)\n", log_path.read_text())
+        match = re.search(READY_PATTERN, log_path.read_text())
         return match and match[1]
 
     with log_path.open("wb") as log, subprocess.Popen(argv, env=environment, stderr=log) as peer:
@@ -82,7 +85,7 @@ def test_fsck_reports_a_lost_file_of_a_snapshot_while_later_ones_are_deleted(tmp
     with start_cluster(tmp_path, 5) as cluster:
         cluster.run("put", "-", "/data/lost", input=b"content")
         wait_until(lambda: count_copies(cluster, "/data/lost") == {"5": 1}, "a copy on each peer")
-        remove_all_chunk_files(cluster)
+        remove_chunk_files(cluster)
         cluster.run("put", "-", "/data/intact", input=os.urandom(1 << 20))
         for name in "kept", *later_names:
             cluster.run("snapshot", "create", "/data", name)
@@ -105,7 +108,7 @@ def test_snapshot_restore_keeps_renamed_files_beside_lost_ones(small_cluster, tm
     for index in range(150):
         (source / str(index)).write_text(str(index))
     cluster.run("put", "-r", source, "/data/tree/damaged")
-    remove_all_chunk_files(cluster)
+    remove_chunk_files(cluster)
     cluster.run("put", "-", "/data/tree/intact", input=b"content")
     cluster.run("snapshot", "create", "/data/tree", "earlier")
     cluster.run("rm", "-r", "/data/tree/damaged")
@@ -139,6 +142,78 @@ def test_restore_with_delete_keeps_a_renamed_file_that_was_open_at_that_time(dir
     os.rename(directory / "log", directory / "log.1")
     assert run_restore(directory, time, "--delete").returncode in (0, 3)
     check_equal(any(b"earlier\n" in content for content in read_tree(directory).values()), True)
+
+
+@expect_failure(reason="a file with the same hash and attributes is skipped without a check")
+@pytest.mark.parametrize("source", ["snapshot", "time"])
+def test_restore_replaces_a_lost_file_by_an_equal_intact_version(small_cluster, tmp_path, source):
+    cluster, path = small_cluster, tmp_path / "file"
+    path.write_bytes(os.urandom(1 << 20))
+    cluster.run("put", path, "/data/tree/file")
+    cluster.run("snapshot", "create", "/data/tree", "earlier")
+    time = get_time()
+    cluster.run("rm", "/data/tree/file")
+    [entry] = list_records(cluster, "put", path, "/data/tree/file")
+    remove_chunk_files(cluster, lambda blob_id: blob_id in str(entry["blobs"]))
+    assert count_copies(cluster, "/data/tree/file") == {"0": 16}
+    if source == "snapshot":
+        cluster.run("snapshot", "restore", "/data/tree", "earlier")
+    else:
+        cluster.run("restore", "-r", "/data/tree", "--at", time)
+    check_equal("0" in count_copies(cluster, "/data/tree/file"), False)
+
+
+@contextmanager
+def restart_peers(cluster: Cluster) -> Iterator[list[subprocess.Popen]]:
+    """Run the peers of a stopped cluster, without the `bootstrap` of `heronfs dev`."""
+    credential = cluster.directory / "credentials/peer.pem"
+    with ExitStack() as stack:
+        peers = []
+        for directory in cluster.directory.glob("peers/*"):
+            address = re.search(READY_PATTERN, (directory / "log").read_text())[1]
+            options = ("--data-dir", directory / "data", "--credential", credential)
+            peer = cluster.start("peer", "--listen", address, "--leave-timeout=1s", *options)
+            peers.append(stack.enter_context(peer))
+        yield peers
+
+
+@expect_failure(reason="a discarded database with the log of any group replaces the earlier one")
+def test_second_discard_keeps_the_only_copy_of_another_index(tmp_path):
+    export_path, identity_path = tmp_path / "root.age", tmp_path / "identity"
+    identity_path.write_text(EXPORT_IDENTITY + "\n")
+    with start_cluster(tmp_path / "cluster", 3) as cluster:
+        cluster.run("put", "-", "/data/file", input=b"content")
+        cluster.run("volume", "export", "/", export_path, "--recipient", EXPORT_RECIPIENT)
+    directories = list(cluster.directory.glob("peers/*/data"))
+
+    def remove_logs(name: str) -> list[Path]:
+        """Return a hard link to each state file, which shows whether its peer keeps it."""
+        # Only a crash makes the log necessary. The write waits until each peer has opened it.
+        with restart_peers(cluster) as peers:
+            cluster.run("credential", "token")
+            for peer in peers:
+                peer.kill()
+        links = [directory.with_name(name) for directory in directories]
+        for directory, link in zip(directories, links, strict=True):
+            link.hardlink_to(directory / "index.redb")
+            (directory / "index.wal").unlink()
+        return links
+
+    def is_discarded(link: Path) -> bool:
+        with suppress(FileNotFoundError):
+            return not link.samefile(link.with_name("data") / "index.redb")
+        return True
+
+    first_links = remove_logs("first")
+    with restart_peers(cluster):
+        wait_until(lambda: all(map(is_discarded, first_links)), "the first discard")
+        wait_until(lambda: cluster.run("peers", check=False).stdout.count(b"online") == 3, "peers")
+        cluster.run("volume", "import", "/", export_path, "--identity", identity_path)
+    assert all(link.stat().st_nlink == 2 for link in first_links)
+    second_links = remove_logs("second")
+    with restart_peers(cluster):
+        wait_until(lambda: all(map(is_discarded, second_links)), "the second discard")
+    check_equal([link.stat().st_nlink for link in first_links], [2, 2, 2])
 
 
 @expect_failure(reason="the record of a revoked machine still selects that machine")
