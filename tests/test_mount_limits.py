@@ -91,8 +91,9 @@ def test_mapping_loses_a_replaced_version_before_the_end_of_its_lease(directory)
     def is_dropped_early() -> bool:
         directory.write_remote("file", b"a" * 2 * MIB)
         started_at = time.monotonic()
-        with ByteReader(directory / "file", "mmap") as reader:
-            assert (directory / "file").read_bytes() == b"a" * 2 * MIB
+        # Without a writer, the poll for appends can drop the pages too.
+        with open(directory / "file", "r+b") as file, ByteReader(file.name, "mmap") as reader:
+            assert (file.read(), reader.read_byte()) == (b"a" * 2 * MIB, "a")
             directory.write_remote("file", b"b")
             wait_until(lambda: reader.read_byte() == "SIGBUS", "the end of the lease")
             return time.monotonic() - started_at < lease_s - 0.5
@@ -126,3 +127,25 @@ def test_closed_temporary_files_free_their_spool(cluster, prefix, tmp_path, is_r
                 os.unlink(file.name)
                 assert file.write(b"a" * MIB) == MIB
                 assert not is_read or os.pread(file.fileno(), MIB, 0) == b"a" * MIB
+
+
+def test_open_output_files_keep_their_bytes_in_the_spool(cluster, directory, prefix, tmp_path):
+    chunk_bytes, file_count, piece_count = 4 * MIB, 64, 11
+    pieces = [os.urandom(400_000) for _ in range(piece_count)]
+    with cluster.start_mount(tmp_path / "mount", "--cache-dir", tmp_path) as daemon:
+        paths = [tmp_path / "mount/data" / prefix / str(index) for index in range(file_count)]
+        descriptors = [os.open(path, os.O_WRONLY | os.O_CREAT) for path in paths]
+        initial_kib = read_process_field(daemon.pid, "status", "RssAnon")
+        for piece in pieces[:-1]:
+            for descriptor in descriptors:
+                os.write(descriptor, piece)
+        added_kib = read_process_field(daemon.pid, "status", "RssAnon") - initial_kib
+        # The last file completes a chunk whose start is only in the spool, and then changes it.
+        os.write(descriptors[-1], pieces[-1])
+        os.pwrite(descriptors[-1], b"header", 0)
+        for path in paths[:-1]:
+            path.unlink()
+        for descriptor in descriptors:
+            os.close(descriptor)
+    assert added_kib * 1024 < file_count * chunk_bytes / 2
+    assert directory.read_remote(paths[-1].name) == b"header" + b"".join(pieces)[6:]

@@ -21,7 +21,7 @@ use heronfs_proto::index::{IndexError, Query};
 use heronfs_proto::{BLOCK_BYTES, BootTime};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, Semaphore, SemaphorePermit};
 use tokio::task::block_in_place;
 
 use crate::inode_state::{build_placeholder, can_replace};
@@ -37,6 +37,9 @@ const MAX_STREAMED_GAP_BYTES: u64 = 64 << 10;
 const MAX_RECOVERED_BASE_BYTES: u64 = 64 << 20;
 /// The time for each piece of that base. The cluster may be the reason for the failure.
 const RECOVERY_READ_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// This many uploads can keep an incomplete chunk in memory. The others read whole chunks from the spool.
+static BUFFER_PERMITS: Semaphore = Semaphore::const_new(8);
 
 /// An upload is repeated only if the index answers within this time.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -89,7 +92,11 @@ struct StreamedPrefix {
     upload: Upload,
     /// The spool, from which `upload` reads what it cannot send at once.
     backing_file: BackingFile,
+    /// The bytes that `upload` has. Without `buffer_permit`, they are whole chunks.
     length: u64,
+    /// The end of the writes that have advanced without a long gap.
+    written_length: u64,
+    buffer_permit: Option<SemaphorePermit<'static>>,
     /// The parts that were written or truncated after their upload.
     changed_ranges: RangeSet<u64>,
 }
@@ -382,20 +389,41 @@ impl DraftContent {
     /// Follows [`Self::write_at`], and uploads `data` if it continues the streamed prefix. An outage
     /// is no error, because the commit can send the file from the spool.
     pub(crate) async fn stream_write(&mut self, offset: u64, data: &[u8]) -> Result<()> {
-        let start = self.get_streamed_length();
+        let start = self.prefix.as_ref().map_or(0, |prefix| prefix.written_length);
         if self.base.length > 0 || !(start..=start + MAX_STREAMED_GAP_BYTES).contains(&offset) {
             return Ok(());
         }
-        let gap = self.read_range(start..offset).await?;
         let Some(file) = self.spool.get_file() else { return Ok(()) };
         let mut prefix = self.prefix.take().unwrap_or_else(|| {
             let backing_file = BackingFile::new(file);
             let upload =
                 self.client.start_upload(&self.volume, 0).with_backing_file(backing_file.clone());
-            StreamedPrefix { upload, backing_file, length: 0, changed_ranges: RangeSet::new() }
+            let (length, written_length, buffer_permit, changed_ranges) = Default::default();
+            StreamedPrefix {
+                upload,
+                backing_file,
+                length,
+                written_length,
+                buffer_permit,
+                changed_ranges,
+            }
         });
-        prefix.backing_file.set_length(offset + data.len() as u64);
-        for piece in [&gap, data] {
+        prefix.written_length = offset + data.len() as u64;
+        prefix.buffer_permit = prefix.buffer_permit.or_else(|| BUFFER_PERMITS.try_acquire().ok());
+        let end = match prefix.buffer_permit {
+            Some(_) => prefix.written_length,
+            None => prefix.written_length - prefix.written_length % self.get_chunk_bytes(),
+        };
+        prefix.backing_file.set_length(end);
+        while prefix.length < end {
+            let spooled_piece;
+            let piece = if prefix.length < offset {
+                let piece_end = offset.min(end).min(prefix.length + PIECE_BYTES);
+                spooled_piece = self.read_range(prefix.length..piece_end).await?;
+                &spooled_piece
+            } else {
+                &data[..(end - offset) as usize]
+            };
             match prefix.upload.write(piece).await {
                 Ok(()) => prefix.length += piece.len() as u64,
                 Err(error) if error.kind() == ErrorKind::Unavailable => {
@@ -420,6 +448,9 @@ impl DraftContent {
         index.ranges.remove(removed_range);
         drop(index);
         self.prefix.take_if(|_| length == 0);
+        if let Some(prefix) = &mut self.prefix {
+            prefix.written_length = prefix.written_length.min(length).max(prefix.length);
+        }
         self.base.length = self.base.length.min(length);
         self.hidden_version.take_if(|_| length == 0);
         self.share_base();

@@ -20,6 +20,9 @@ use crate::watchdog::Task;
 
 /// A truncation suspends writeback, so it waits only this long for the kernel to drop a page.
 const RESIZE_UPDATE_TIMEOUT: Duration = Duration::from_secs(2);
+/// An `O_PATH` descriptor can keep a closed file for any time.
+const FORGET_TIMEOUT: Duration = Duration::from_secs(2);
+const FORGET_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 impl FileSystem {
     /// Returns the content of the inode's draft, which the caller starts if it has none.
@@ -189,7 +192,10 @@ impl FileSystem {
             |state: &InodeState| state.linked_draft().map_or(0, |draft| draft.spooled_bytes);
         let inodes = self.lock_inodes().list_inodes(|state| get_spooled_bytes(state) > 0);
         let largest = inodes.into_iter().max_by_key(|inode| get_spooled_bytes(&inode.lock_state()));
-        let Some(inode) = largest else { return false };
+        let Some(inode) = largest else {
+            self.wait_for_closed_unlinked_files().await;
+            return false;
+        };
         // A write does not wait for its own call.
         let mut locked = match Arc::ptr_eq(&inode, own_inode) {
             true => inode.lock_content().await,
@@ -203,6 +209,22 @@ impl FileSystem {
             let _ = self.commit_draft_implicitly(&mut locked).await;
         }
         true
+    }
+
+    /// The kernel forgets an unlinked file, which frees its spool, only after its `close` has returned.
+    async fn wait_for_closed_unlinked_files(&self) {
+        self.session_threads.wait_for_earlier_requests().await;
+        let is_closed = |it: &InodeState| {
+            it.is_unlinked() && it.draft().is_some() && it.iter_handles().next().is_none()
+        };
+        let inodes = self.lock_inodes().list_inodes(is_closed);
+        let inodes = Vec::from_iter(inodes.into_iter().map(|it| Arc::downgrade(&it)));
+        let deadline = tokio::time::Instant::now() + FORGET_TIMEOUT;
+        while inodes.iter().any(|it| it.strong_count() > 0)
+            && tokio::time::Instant::now() < deadline
+        {
+            tokio::time::sleep(FORGET_POLL_INTERVAL).await;
+        }
     }
 
     /// Changes the length to `compute_length` of the present one. Without a handle, as for
