@@ -49,6 +49,12 @@ def test_killed_lock_holders_lose_no_update(tmp_path):
 
 
 @requires_root
+def test_requests_of_many_killed_lock_holders_end(tmp_path):
+    options = ("--peers", 5, "--lock-workload", "killed-holders", "--duration-s", 55)
+    run_module("audit", "locks", tmp_path, "--program", BINARY, *options)
+
+
+@requires_root
 def test_request_with_an_unknown_outcome_does_not_follow_a_later_one(tmp_path):
     options = ("--peers", 9, "--filter", "order_of_a_delayed_request")
     run_module("audit", "scenarios", tmp_path, "--program", BINARY, *options)

@@ -15,6 +15,7 @@
   waits for a release. A truncation of a file that can have modified pages gets `ESTALE` after `--timeout`; the kernel resumes writeback and repeats it.
 - **Reproduction:** the unchanged audit did not hang again in 114 runs on a loaded host. With one mount, two jobs for each counter, and 80% of them killed up to 1.5 s after their read,
   8 of 11 runs of 55 s hung before the fix, and 0 of 10 after it. In the run that was examined, the blocked jobs waited for the reply to a lock, a `close` or an `unlink`, and the daemon was idle.
+  CI runs that workload as `test_requests_of_many_killed_lock_holders_end`.
 - **Rejected, by reasoning:** a release that waits only for the changes which began before it. The release of the next holder still waits for the change,
   and has the mutex that the killed unlock needs. A timeout on each wait would let a killed holder's change follow the next grant.
 - **Cost:** the third case stalls the mount's changes for `--timeout`.

@@ -15,7 +15,7 @@ from audit.cluster import start_cluster
 from audit.faults import generate_faults
 from audit.host_faults import generate_host_faults
 from audit.hosts import start_hosts
-from audit.lock_history import print_lock_report, record_lock_history
+from audit.lock_history import LOCK_WORKLOADS, print_lock_report, record_lock_history
 from audit.mount_check import print_mount_report
 from audit.mount_history import record_mount_history
 from audit.record import record_history
@@ -54,6 +54,7 @@ def main() -> int:
     parser.add_argument("--next-program", type=Path, help="to which `hosts` upgrades its peers")
     parser.add_argument("--previous-program", type=Path, help="from which `campus` upgrades")
     parser.add_argument("--shutdown", action="store_true", help="of 43%% of the peers of `campus`")
+    parser.add_argument("--lock-workload", choices=LOCK_WORKLOADS, default="three-mounts")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--peers", type=int, default=30, help="a swarm has 20")
     parser.add_argument("--chunk-bytes", type=int, default=256 << 10)
@@ -78,7 +79,8 @@ def main() -> int:
         return print_totals(directory, "*.jsonl", print_mount_report(directory))
     if options.command == "locks":
         with start_cluster(program, directory, options.peers, options.chunk_bytes) as cluster:
-            record_lock_history(cluster, options.seed, options.duration_s)
+            workload = LOCK_WORKLOADS[options.lock_workload]
+            record_lock_history(cluster, workload, options.seed, options.duration_s)
         return print_totals(directory, "jobs-*", print_lock_report(directory))
     if options.command == "run":
         limit = ["--bandwidth-limit", options.bandwidth_limit] if options.bandwidth_limit else []

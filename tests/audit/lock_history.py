@@ -1,4 +1,4 @@
-"""Records and checks the history of jobs that take file locks on three mounts, while those fail."""
+"""Records and checks the history of jobs that take file locks on mounts, while those fail."""
 
 import itertools
 import json
@@ -29,16 +29,27 @@ from audit.lock_jobs import (
 from audit.mount_history import run_processes
 from local_cluster import pause_processes
 
-MOUNT_COUNT = 3
 # The first mount has this uplink.
 SLOW_QUEUE = ("tbf", "rate", "10mbit", "burst", "32kb", "latency", "50ms")
-# The share of the jobs that are killed, on each mount.
-KILL_RATES = (0.5, 0.1, 0.1)
 FAULT_KINDS = ["pause_mount", "cut_mount", "kill_mount", "kill_peer"]
 # The longest exceeds the expiry of a lock.
 FAULT_DURATIONS_S = [1, 8, 40, 40]
 # A shorter run has no killed mount, whose locks would stop the other jobs until its end.
 MIN_EXPIRY_RUN_S = 60
+
+
+@dataclass
+class LockWorkload:
+    # For each mount and each of its jobs on a counter, the share of the runs that are killed.
+    kill_rates: list[list[float]]
+    max_kill_delay_s: float
+
+
+LOCK_WORKLOADS = {
+    "three-mounts": LockWorkload([[0.5], [0.1], [0.1]], 0.1),
+    # The requests of many killed processes then continue on one mount, and can wait for each other.
+    "killed-holders": LockWorkload([[0.8, 0.8]], 1.5),
+}
 
 
 @dataclass
@@ -119,11 +130,13 @@ def run_faults(cluster: Cluster, hosts: list[LockHost], seed: int, duration_s: f
             print(json.dumps(record | {"end": time.monotonic()}), file=log, flush=True)
 
 
-def record_lock_history(cluster: Cluster, seed: int, duration_s: float) -> None:
+def record_lock_history(
+    cluster: Cluster, workload: LockWorkload, seed: int, duration_s: float
+) -> None:
     """Write the logs of jobs and faults, and the `final` tree, to the cluster's directory."""
     cluster.run_checked("volume", "retention", "data", "0s")
     cluster.run_checked("volume", "create", LOCK_VOLUME)
-    hosts = [create_host(cluster, index) for index in range(MOUNT_COUNT)]
+    hosts = [create_host(cluster, index) for index in range(len(workload.kill_rates))]
     volumes = [host.start_mount(host.get_mount_name()) / "data" for host in hosts]
     for name in COUNTERS:
         create_counter(volumes[0] / name)
@@ -131,9 +144,12 @@ def record_lock_history(cluster: Cluster, seed: int, duration_s: float) -> None:
     context = multiprocessing.get_context("fork")
     stop, processes = context.Event(), []
     for index, volume in enumerate(volumes):
-        for name in COUNTERS:
-            history_path = cluster.directory / f"jobs-{seed}-{index}-{name}.jsonl"
-            arguments = (volume / name, history_path, KILL_RATES[index], stop)
+        jobs = itertools.product(COUNTERS, enumerate(workload.kill_rates[index]))
+        for name, (job_index, kill_rate) in jobs:
+            # The name is also the seed of the job.
+            suffix = f"-{job_index}" if job_index else ""
+            history_path = cluster.directory / f"jobs-{seed}-{index}-{name}{suffix}.jsonl"
+            arguments = (volume / name, history_path, kill_rate, workload.max_kill_delay_s, stop)
             processes.append(context.Process(target=run_jobs, args=arguments))
         for name in (*SELF_LOCKED_COUNTERS, "rewrite"):
             processes.append(context.Process(target=follow_counter, args=(volume / name, stop)))

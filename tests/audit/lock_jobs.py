@@ -28,6 +28,7 @@ SELF_LOCKED_COUNTERS = ("flock", "lockf")
 LOCK_VOLUME = "locks"
 COUNTERS = (*SELF_LOCKED_COUNTERS, "rewrite", "foreign", "rename", "mapping", "open", *DATABASES)
 ERROR_DELAY_S = 0.2
+MAX_KILL_RATE_WITHOUT_FINAL_JOB = 0.5
 
 # Receives the value that a job has read. A local disk has a whole counter from this call on.
 Report = Callable[[int], None]
@@ -141,13 +142,22 @@ def run_job(path: Path, kill_delay_s: float | None) -> Record:
     return record | outcome | {"end": time.monotonic()}
 
 
-def run_jobs(path: Path, history_path: Path, kill_rate: float, stop: Event) -> None:
+def run_jobs(
+    path: Path, history_path: Path, kill_rate: float, max_kill_delay_s: float, stop: Event
+) -> None:
     generator = random.Random(history_path.name)
     while not stop.wait(generator.uniform(0, 2 * ERROR_DELAY_S)):
-        kill_delay_s = generator.uniform(0, 0.1) if generator.random() < kill_rate else None
-        record = run_job(path, kill_delay_s)
-        with history_path.open("a") as history:
-            print(json.dumps(record), file=history)
+        is_killed = generator.random() < kill_rate
+        kill_delay_s = generator.uniform(0, max_kill_delay_s) if is_killed else None
+        append_record(history_path, run_job(path, kill_delay_s))
+    # So few jobs may have survived that the counter has no acknowledged increment.
+    if kill_rate > MAX_KILL_RATE_WITHOUT_FINAL_JOB:
+        append_record(history_path, run_job(path, None))
+
+
+def append_record(history_path: Path, record: Record) -> None:
+    with history_path.open("a") as history:
+        print(json.dumps(record), file=history)
 
 
 def follow_counter(path: Path, stop: Event) -> None:

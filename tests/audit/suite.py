@@ -56,6 +56,7 @@ CHECKERS = [
     Checker("hosts", "hosts --peers 12 --chunk-bytes 4194304"),
     Checker("mounts", "mounts --peers 9"),
     Checker("locks", "locks --peers 9"),
+    Checker("killed-holders", "locks --peers 5 --lock-workload killed-holders"),
 ]
 
 
