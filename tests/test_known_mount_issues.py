@@ -16,7 +16,6 @@ from mount_helpers import (
     LEASE_BOUND_S,
     MIB,
     count_waiting_threads,
-    find_watchdog,
     map_without_descriptor,
     run_asynchronous_io,
 )
@@ -92,32 +91,6 @@ def test_asynchronous_write_in_more_parts_than_max_background_completes(
         assert write.result(TIMEOUT_S) == 8 * MIB
 
 
-@expect_failure(reason="the restart of the rename is taken for the repeat of a revalidation")
-def test_directory_that_returns_to_a_name_that_it_once_took_can_be_renamed(
-    cluster, second_directory, prefix, tmp_path
-):
-    for name in "live/current", "staging/new", "done":
-        (second_directory / name).mkdir(parents=True)
-    path = tmp_path / "data" / prefix
-    with cluster.start_mount(tmp_path) as daemon, ExitStack() as stack:
-        live, done = (os.open(path / name, os.O_PATH) for name in ("live", "done"))
-        stack.callback(lambda: list(map(os.close, (live, done))))
-        for name in "live/current", "staging/new":
-            (path / name).stat()
-        for source, destination in ("staging/new", "live/current"), ("live/current", "staging/new"):
-            (second_directory / source).rename(second_directory / destination)
-            (path / destination).stat()
-        assert not (path / "live/current").exists()
-        # A lookup by the watchdog would move the entry first.
-        stack.enter_context(pause_processes([find_watchdog(daemon)]))
-        (second_directory / "staging/new").rename(second_directory / "live/current")
-        try:
-            os.rename("current", "current", src_dir_fd=live, dst_dir_fd=done)
-        except OSError as error:
-            assert error.errno == errno.ESTALE
-            pytest.fail("the rename got `ESTALE`")
-
-
 @expect_failure(reason="the kernel moves no entry while a rename between directories is running")
 def test_path_below_a_moved_directory_is_found_during_an_unrelated_rename(tmp_path):
     volume = tmp_path / "mount/data"
@@ -139,23 +112,6 @@ def test_path_below_a_moved_directory_is_found_during_an_unrelated_rename(tmp_pa
         renamer.receive_result()
     assert result in ([], "ESTALE")
     check_equal(result, [])
-
-
-@expect_failure(reason="the repeat of a revalidation is taken for a restarted rename")
-def test_moved_directory_that_was_just_renamed_can_be_listed(directory, second_directory):
-    (directory / "live").mkdir()
-    with ExitStack() as stack:
-        live, top = (os.open(directory / name, os.O_PATH) for name in ("live", "."))
-        stack.callback(lambda: list(map(os.close, (live, top))))
-        # A poll of the daemon can move the entry first, so one attempt is not enough.
-        for name in map(str, range(10)):
-            (second_directory / "staging" / name).mkdir(parents=True)
-            os.listdir(directory / "staging" / name)
-            (second_directory / "staging" / name).rename(second_directory / "live" / name)
-            os.rename(name, name, src_dir_fd=live, dst_dir_fd=top)
-            result = run_local_call("listdir", directory / name)
-            assert result in ([], "ESTALE")
-            check_equal(result, [])
 
 
 WAL_SOURCE = """

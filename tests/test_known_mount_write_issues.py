@@ -90,20 +90,6 @@ def test_append_on_a_covered_mount_is_not_split(cluster, directory, prefix, tmp_
     check_equal(directory.read_remote("log").index(b"b"), 0)
 
 
-@needs_root
-@expect_failure(reason="the watchdog's lookup needs the lock that the `fsync` of the root holds")
-def test_sync_of_the_mount_point_succeeds_after_an_eviction(cluster, directory, prefix, tmp_path):
-    directory.write_remote("file", b"a")
-    with cluster.start_mount(tmp_path), LockProcess() as process:
-        descriptor = process.open_file(tmp_path / "data" / prefix / "file")
-        root = process.open_file(tmp_path, os.O_RDONLY)
-        subprocess.run(["mount", "--internal-only", "-o", "remount", tmp_path], check=True)
-        assert process.run_call("store_mapped_byte", descriptor, b"b") is None
-        result = process.run_call("fsync", root)
-    assert result in (None, "ESTALE")
-    check_equal(result, None)
-
-
 @expect_failure(reason="the rename holds the lock that the commit needs, and waits for the `fsync`")
 def test_rename_onto_a_file_in_fsync_does_not_fail_the_appends(
     cluster, directory, prefix, tmp_path

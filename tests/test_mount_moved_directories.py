@@ -201,3 +201,38 @@ def followed_moves(cluster, mount, second_mount, tmp_path_factory):
 def test_parent_of_a_hidden_path_descriptor_follows_a_move(followed_moves, location):
     if not followed_moves[location]:
         pytest.fail("`..` is the old parent")
+
+
+def test_directory_that_returns_to_a_name_that_it_once_took_can_be_renamed(
+    cluster, second_directory, prefix, tmp_path
+):
+    for name in "live/current", "staging/new", "done":
+        (second_directory / name).mkdir(parents=True)
+    path = tmp_path / "data" / prefix
+    with cluster.start_mount(tmp_path) as daemon, ExitStack() as stack:
+        live, done = (os.open(path / name, os.O_PATH) for name in ("live", "done"))
+        stack.callback(lambda: list(map(os.close, (live, done))))
+        for name in "live/current", "staging/new":
+            (path / name).stat()
+        for source, destination in ("staging/new", "live/current"), ("live/current", "staging/new"):
+            (second_directory / source).rename(second_directory / destination)
+            (path / destination).stat()
+        assert not (path / "live/current").exists()
+        # A lookup by the watchdog would move the entry first.
+        stack.enter_context(pause_processes([find_watchdog(daemon)]))
+        (second_directory / "staging/new").rename(second_directory / "live/current")
+        os.rename("current", "current", src_dir_fd=live, dst_dir_fd=done)
+
+
+def test_moved_directory_that_was_just_renamed_can_be_listed(directory, second_directory):
+    (directory / "live").mkdir()
+    with ExitStack() as stack:
+        live, top = (os.open(directory / name, os.O_PATH) for name in ("live", "."))
+        stack.callback(lambda: list(map(os.close, (live, top))))
+        # A poll of the daemon can move the entry first, so one attempt is not enough.
+        for name in map(str, range(10)):
+            (second_directory / "staging" / name).mkdir(parents=True)
+            os.listdir(directory / "staging" / name)
+            (second_directory / "staging" / name).rename(second_directory / "live" / name)
+            os.rename(name, name, src_dir_fd=live, dst_dir_fd=top)
+            assert os.listdir(directory / name) == []

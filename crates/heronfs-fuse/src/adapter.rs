@@ -460,9 +460,6 @@ impl Filesystem for Dispatcher {
         let caller = Credentials::from(request);
         self.dispatch_query(request, reply, async move |fs| {
             fs.require_access(caller, inode.0, AccessFlags::R_OK).await?;
-            if inode.0 == ROOT_INODE {
-                fs.cache_writeback_directory().await;
-            }
             Ok(fs.open_directory(inode.0, caller.thread_id))
         });
     }
@@ -503,7 +500,9 @@ impl Filesystem for Dispatcher {
         reply: ReplyEmpty,
     ) {
         match inode.0 {
-            ROOT_INODE => self.dispatch_query(request, reply, async move |fs| fs.sync_root().await),
+            ROOT_INODE => {
+                self.dispatch_query(request, reply, async move |fs| fs.sync_file_system().await)
+            }
             _ => reply.ok(),
         }
     }

@@ -45,10 +45,11 @@ use heronfs_client::{Client, Entry, RemotePath};
 use heronfs_proto::BootTime;
 use heronfs_proto::index::IndexError;
 use tokio::sync::oneshot;
+use tokio::task::spawn_blocking;
 
 use crate::busy_poll::BusyPoller;
 use crate::dispatcher::Dispatcher;
-use crate::mount_point::FreeMountPoint;
+use crate::mount_point::{FreeMountPoint, detach_mount};
 use crate::operations::FileSystem;
 pub use crate::recovery::commands::{UnsavedFile, UnsavedFiles};
 use crate::spool_directory::{Owner, SpoolDirectory};
@@ -126,13 +127,9 @@ pub async fn serve_mount(
     let spool_directory =
         SpoolDirectory::open(&options.spool_directory, spool_limit_bytes, owner, &absolute_path)?;
     client.enable_directory_leases();
-    let file_system = FileSystem::new(
-        client,
-        absolute_path.clone(),
-        options.subdirectory.clone(),
-        spool_directory,
-        watchdog,
-    );
+    let timeout = client.timeout();
+    let file_system =
+        FileSystem::new(client, options.subdirectory.clone(), spool_directory, watchdog);
     let poller = Arc::new(BusyPoller::default());
     let dispatcher = Dispatcher::new(file_system.clone(), poller.clone());
     let mut session = Session::new(dispatcher, mount_point, &build_session_config(&options))?;
@@ -140,7 +137,7 @@ pub async fn serve_mount(
     let mut command =
         file_system.watchdog.build_command(session.as_fd(), &options.watchdog_arguments)?;
     let watchdog = file_system.watchdog.spawn_process(&mut command)?;
-    let supervision = supervise_watchdog(&file_system.watchdog, command, watchdog, || {
+    let supervision = supervise_watchdog(&file_system.watchdog, command, watchdog, timeout, || {
         file_system.resend_page_deadlines();
     });
     tokio::spawn(FileSystem::restore_expired_locks(Arc::downgrade(&file_system)));
@@ -152,7 +149,7 @@ pub async fn serve_mount(
         let device = session.as_fd().try_clone_to_owned()?;
         poller.device.get_or_init(|| device);
     }
-    let unmount_watch = UnmountWatch::new(absolute_path, session.as_fd())?;
+    let unmount_watch = UnmountWatch::new(absolute_path.clone(), session.as_fd())?;
     let unmount_watch = file_system.unmount_watch.get_or_init(|| unmount_watch);
     let mut unmounter = session.unmount_callable();
     if !options.is_read_only {
@@ -162,7 +159,10 @@ pub async fn serve_mount(
     // and the runtime would wait for that.
     let (end_sender, session_end) = oneshot::channel();
     std::thread::Builder::new().spawn(move || end_sender.send(session.run()).is_ok())?;
-    let probe = async { file_system.probe_kernel().await.map(|()| on_ready()) };
+    let probe = async {
+        file_system.cache_writeback_directory().await;
+        file_system.probe_kernel().await.map(|()| on_ready())
+    };
     let shutdown = async {
         shutdown.await;
         file_system.refuse_changes().await;
@@ -179,9 +179,10 @@ pub async fn serve_mount(
         () = shutdown => Ok(()),
     };
     // After a lazy unmount, the path can lead to the mount of another daemon.
-    let unmount_result = match unmount_watch.is_at_mount_point() {
-        true => tokio::task::spawn_blocking(move || unmounter.unmount()).await,
-        false => Ok(Ok(())),
+    let unmount_result = match unmount_watch.find_mount_point() {
+        Some(path) if path == absolute_path => spawn_blocking(move || unmounter.unmount()).await,
+        Some(path) => spawn_blocking(move || detach_mount(&path)).await,
+        None => Ok(Ok(())),
     };
     file_system.finish_drafts(false).await;
     result.and(unmount_result?)

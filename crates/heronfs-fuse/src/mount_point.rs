@@ -1,17 +1,19 @@
-//! The checks of a mount point that precede a mount.
+//! The checks of a mount point that precede a mount, and the search for it afterwards.
 
+use std::ffi::OsString;
 use std::fs::{File, Permissions, TryLockError};
 use std::io;
+use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, ExitStatus};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use procfs::process::Process;
-use rustix::fs::{AtFlags, CWD, Dir, StatxAttributes, StatxFlags, statx};
-
-use crate::unmount_watch::read_device_number;
+use rustix::fs::{
+    AtFlags, CWD, Dir, Mode, OFlags, ResolveFlags, StatxAttributes, StatxFlags, openat2, statx,
+};
 
 /// The file system type of a mount, as the kernel lists it.
 const FILE_SYSTEM_TYPE: &str = "fuse.heronfs";
@@ -109,7 +111,52 @@ fn detach_dead_mount(mount_point: &Path) -> io::Result<()> {
         matches!(error.kind(), io::ErrorKind::NotConnected | io::ErrorKind::ConnectionAborted)
     }) {
         tracing::info!(mount_point = %mount_point.display(), "detaching a mount without a daemon");
-        Command::new("fusermount3").args(["-u", "-z", "--"]).arg(mount_point).status()?;
+        // Another daemon can have detached it first.
+        run_fusermount(mount_point)?;
     }
     Ok(())
+}
+
+fn run_fusermount(mount_point: &Path) -> io::Result<ExitStatus> {
+    Command::new("fusermount3").args(["-u", "-z", "--"]).arg(mount_point).status()
+}
+
+pub(crate) fn detach_mount(mount_point: &Path) -> io::Result<()> {
+    match run_fusermount(mount_point)? {
+        status if status.success() => Ok(()),
+        status => Err(io::Error::other(format!("`fusermount3 -u` failed with {status}"))),
+    }
+}
+
+/// Returns the device of `path`, unless that contains a symbolic link. It sends no request to a mount.
+pub(crate) fn read_device_number(path: &Path) -> Option<(u32, u32)> {
+    let flags = OFlags::PATH | OFlags::CLOEXEC;
+    let file = openat2(CWD, path, flags, Mode::empty(), ResolveFlags::NO_SYMLINKS).ok()?;
+    let flags = AtFlags::STATX_DONT_SYNC | AtFlags::EMPTY_PATH;
+    let attributes = statx(file, "", flags, StatxFlags::empty()).ok()?;
+    Some((attributes.stx_dev_major, attributes.stx_dev_minor))
+}
+
+/// Returns a path that leads to the root of the file system on the device `major`:`minor`.
+pub(crate) fn search_mount_point((major, minor): (u32, u32)) -> Option<PathBuf> {
+    // `procfs` neither decodes these paths nor accepts one that is not UTF-8.
+    let (table, device) = (std::fs::read("/proc/self/mountinfo").ok()?, format!("{major}:{minor}"));
+    table.split(|&byte| byte == b'\n').find_map(|line| {
+        let fields = Vec::from_iter(line.split(|&byte| byte == b' '));
+        let [_, _, line_device, b"/", escaped_path, ..] = fields[..] else { return None };
+        let path = (line_device == device.as_bytes()).then(|| decode_path(escaped_path))??;
+        (read_device_number(&path) == Some((major, minor))).then_some(path)
+    })
+}
+
+/// In the table of mounts, each backslash starts the three octal digits of a byte.
+fn decode_path(escaped_path: &[u8]) -> Option<PathBuf> {
+    let mut pieces = escaped_path.split(|&byte| byte == b'\\');
+    let mut path = pieces.next()?.to_vec();
+    for piece in pieces {
+        let (digits, rest) = piece.split_at_checked(3)?;
+        path.push(u8::from_str_radix(str::from_utf8(digits).ok()?, 8).ok()?);
+        path.extend(rest);
+    }
+    Some(OsString::from_vec(path).into())
 }

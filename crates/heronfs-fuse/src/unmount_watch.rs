@@ -5,31 +5,29 @@
 
 use std::io;
 use std::os::fd::{BorrowedFd, OwnedFd};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
-use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use rustix::io::retry_on_intr;
+
+use crate::mount_point::{read_device_number, search_mount_point};
 
 /// The kernel destroys the superblock just after it has ended the session.
 const UNMOUNT_TIMEOUT: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 
 /// None of its calls sends a request to the mount, or keeps it busy.
 pub(crate) struct UnmountWatch {
-    mount_point: PathBuf,
+    /// The last path that has led to the mount.
+    mount_point: Mutex<PathBuf>,
     device_number: Option<(u32, u32)>,
     /// The session's `/dev/fuse`.
     connection: OwnedFd,
     /// An inotify instance whose only event is `IN_UNMOUNT`, unless the user has none left.
     events: Option<OwnedFd>,
     is_detached: AtomicBool,
-}
-
-pub(crate) fn read_device_number(path: &Path) -> Option<(u32, u32)> {
-    let attributes = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty()).ok()?;
-    Some((attributes.stx_dev_major, attributes.stx_dev_minor))
 }
 
 impl UnmountWatch {
@@ -46,20 +44,26 @@ impl UnmountWatch {
                 .inspect_err(|error| tracing::warn!(%error, "cannot watch the mount point"))
                 .ok(),
             is_detached: false.into(),
-            mount_point,
+            mount_point: mount_point.into(),
         })
     }
 
-    /// Returns whether the mount point still leads to this mount.
-    pub(crate) fn is_at_mount_point(&self) -> bool {
-        read_device_number(&self.mount_point) == self.device_number
+    /// Returns a path that leads to this mount now, unless it is detached or covered.
+    pub(crate) fn find_mount_point(&self) -> Option<PathBuf> {
+        let known_path = self.mount_point.lock().clone();
+        if read_device_number(&known_path) == self.device_number {
+            return Some(known_path);
+        }
+        search_mount_point(self.device_number?).inspect(|it| self.mount_point.lock().clone_from(it))
     }
 
     /// Records whether the mount is detached and still connected.
     pub(crate) fn check_detachment(&self) {
         // Without a requested event, `poll` reports only the error of an ended connection.
         let mut connection = [PollFd::new(&self.connection, PollFlags::empty())];
-        if !self.is_at_mount_point() && poll(&mut connection, Some(&Timespec::default())) == Ok(0) {
+        if self.find_mount_point().is_none()
+            && poll(&mut connection, Some(&Timespec::default())) == Ok(0)
+        {
             self.is_detached.store(true, Ordering::Relaxed);
         }
     }

@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use fuser::Errno;
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use heronfs_client::Error;
 use heronfs_proto::BootTime;
@@ -83,12 +83,9 @@ impl FileSystem {
     ) -> Result<()> {
         let (inodes, started_at) = (self.lock_inodes().list_changing_inodes(), BootTime::now());
         // In a task, because a writeback must not be canceled.
-        let writebacks =
-            inodes.iter().filter(|it| it.lock_state().may_have_dirty_pages()).map(|it| {
-                let (file_system, inode) = (self.clone(), it.clone());
-                tokio::spawn(async move { file_system.write_back_pages(&inode).await })
-            });
-        let _ = tokio::time::timeout(writeback_timeout, join_all(writebacks)).await;
+        let (file_system, files) = (self.clone(), inodes.clone());
+        let writeback = tokio::spawn(async move { file_system.write_back_files(files).await });
+        let _ = tokio::time::timeout(writeback_timeout, writeback).await;
         let _pass_guard = self.checkpoints.pass_lock.lock().await;
         self.checkpoints.layouts.lock().retain(|_, layout| layout.strong_count() > 0);
         let described_at = BootTime::now();

@@ -4,6 +4,7 @@
 //! mount point, which has a random name and exists only in the kernel.
 
 use std::io;
+use std::path::Path;
 use std::sync::LazyLock;
 use std::time::Duration;
 
@@ -22,10 +23,11 @@ static PROBE_NAME: LazyLock<String> = LazyLock::new(|| format!(".probe-{}", rand
 impl FileSystem {
     /// Fails if the mount must not be used on this kernel.
     pub(crate) async fn probe_kernel(&self) -> io::Result<()> {
-        let path = self.mount_point.join(&*PROBE_NAME).into_os_string();
-        let task = Task::ProbeRaiseLength { inode_number: PROBE_INODE, path };
-        let is_detached = || self.unmount_watch.get().is_some_and(|it| !it.is_at_mount_point());
-        if self.watchdog.run_task(task).await || is_detached() {
+        let build_task = |mount_point: &Path| Task::ProbeRaiseLength {
+            inode_number: PROBE_INODE,
+            path: mount_point.join(&*PROBE_NAME).into(),
+        };
+        if self.run_at_mount_point(build_task).await || self.find_mount_point().is_none() {
             return Ok(());
         }
         Err(io::Error::other(

@@ -196,9 +196,7 @@ impl FileSystem {
         }
         // Other lookups see no move once the inode table has the new parent.
         if let Some(number) = moved_number {
-            if is_name_taken {
-                self.directory_users.lock().replaced_locations.insert(number, location.clone());
-            }
+            self.record_replaced_location(number, is_name_taken.then_some(location));
             self.mark_unmoved(number);
         }
         let reply = self.publish_entry(location, path, entry, requested_at, thread_id).await;

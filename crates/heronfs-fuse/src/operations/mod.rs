@@ -66,7 +66,6 @@ pub(crate) struct FileSystem {
     weak_self: Weak<Self>,
     client: Client,
     pub processes: ProcessTable,
-    mount_point: PathBuf,
     /// If not, the mount point is a directory of one volume.
     has_all_volumes: bool,
     spool_directory: Arc<SpoolDirectory>,
@@ -121,7 +120,6 @@ pub(crate) struct RequestedName {
 impl FileSystem {
     pub(crate) fn new(
         client: Client,
-        mount_point: PathBuf,
         subdirectory: Option<Subdirectory>,
         spool_directory: Arc<SpoolDirectory>,
         watchdog: Watchdog,
@@ -134,7 +132,6 @@ impl FileSystem {
             unawaited_commits: Default::default(),
             unreported_failures: Default::default(),
             client,
-            mount_point,
             has_all_volumes: subdirectory.is_none(),
             spool_directory,
             watchdog,
@@ -182,6 +179,11 @@ impl FileSystem {
 
     fn clone_reference(&self) -> Arc<Self> {
         self.weak_self.upgrade().expect("the caller has a reference")
+    }
+
+    /// Returns a path that leads to this mount now, unless it is detached or covered.
+    fn find_mount_point(&self) -> Option<PathBuf> {
+        self.unmount_watch.get()?.find_mount_point()
     }
 
     fn lock_inodes(&self) -> MutexGuard<'_, InodeTable> {

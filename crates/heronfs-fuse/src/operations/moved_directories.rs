@@ -4,6 +4,8 @@
 //! name is looked up outside a `rename`. The watchdog therefore looks that name up.
 
 use std::collections::{HashMap, HashSet};
+use std::ffi::OsString;
+use std::path::Path;
 use std::sync::{Arc, Weak};
 
 use tokio::task::spawn_blocking;
@@ -29,8 +31,8 @@ pub(super) struct DirectoryUsers {
     /// The directories that the kernel may have in another parent than the inode table, each with a
     /// unique mark. A successful lookup by the watchdog removes the mark that preceded it.
     unmoved_marks: HashMap<u64, u64>,
-    /// For each directory that was moved to the name of another inode, the last such name.
-    pub replaced_locations: HashMap<u64, Location>,
+    /// For each directory whose last move was to a name at which the kernel has another inode, that name.
+    replaced_locations: HashMap<u64, Location>,
     /// The processes of the last scan. Any other can have inherited a descriptor.
     scanned_process_ids: HashSet<u32>,
 }
@@ -122,12 +124,14 @@ impl FileSystem {
     /// Returns whether the kernel now has the directory `number` at `path`, which is in the form of `describe_path`.
     async fn look_up_in_kernel(&self, number: u64, path: String) -> bool {
         let mark = self.find_unmoved_mark(number);
-        let mut absolute_path = self.mount_point.clone().into_os_string();
         let prefix = self.lock_inodes().describe_path(ROOT_INODE);
-        absolute_path.push(path.strip_prefix(&prefix).unwrap_or(&path));
+        let path = path.strip_prefix(&prefix).unwrap_or(&path);
+        let build_task = |mount_point: &Path| Task::LookUpDirectory {
+            path: OsString::from_iter([mount_point.as_os_str(), path.as_ref()]),
+        };
         // Outdated locations can form a cycle.
-        let is_found = absolute_path.len() < libc::PATH_MAX as usize
-            && self.watchdog.run_task(Task::LookUpDirectory { path: absolute_path }).await;
+        let is_found =
+            path.len() < libc::PATH_MAX as usize && self.run_at_mount_point(build_task).await;
         if !is_found {
             // The next poll tries again.
             self.lock_inodes().remove_name(number);
@@ -137,6 +141,15 @@ impl FileSystem {
             marks.remove(&number);
         }
         is_found
+    }
+
+    /// Follows a move of the directory `number`. `location` is its new name, if the kernel has another inode there.
+    pub(super) fn record_replaced_location(&self, number: u64, location: Option<&Location>) {
+        let locations = &mut self.directory_users.lock().replaced_locations;
+        match location {
+            Some(location) => locations.insert(number, location.clone()),
+            None => locations.remove(&number),
+        };
     }
 
     pub(super) fn mark_unmoved(&self, number: u64) {

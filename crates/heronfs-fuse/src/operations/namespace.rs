@@ -146,6 +146,11 @@ impl FileSystem {
         if let Some(inode) = inodes.find_by_node(&source_path.volume, &entry) {
             inodes.move_inode(inode.number, destination);
             inode.lock_state().advance_change_time();
+            drop(inodes);
+            // The kernel has then renamed an alias of the directory.
+            if self.find_unmoved_mark(inode.number).is_some() {
+                self.record_replaced_location(inode.number, Some(destination));
+            }
         }
         Ok(())
     }

@@ -5,19 +5,24 @@
 //! inode by a random name in a hidden directory, which needs neither the index nor a lock of the file.
 //! In the same way it takes the kernel's lock of the inode, for a truncation or between two appends.
 //!
-//! The names are not in the root, because an `fsync` of that holds its lock, and can wait for the watchdog.
-//! The kernel needs no lock to find the hidden directory while it caches its name.
+//! The names are not in the root, because a call that holds the root's lock can wait for the watchdog. The
+//! kernel needs no lock to find the hidden directory while it caches its name, so that is looked up at the
+//! start and after each eviction. A descriptor would keep it cached, but would make `umount` fail.
 
 use std::collections::HashMap;
 use std::ffi::OsString;
+use std::path::Path;
+use std::pin::pin;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use fuser::{Errno, FileAttr, FopenFlags, INodeNo};
-use futures::future::join_all;
+use futures::StreamExt;
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 use super::kernel_probe::PROBE_INODE;
+use super::page_cache::MAX_WRITEBACK_COUNT;
 use super::preload::PagePreload;
 use super::{Descriptor, FileSystem, RequestedName};
 use crate::errno::Result;
@@ -33,8 +38,8 @@ const DIRECTORY_INODE: u64 = PROBE_INODE + 1;
 static DIRECTORY_NAME: LazyLock<String> =
     LazyLock::new(|| format!(".writeback-{}", rand::random::<u64>()));
 const DIRECTORY_NAME_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
-/// An `opendir` of the root waits at most this long for the watchdog.
-const DIRECTORY_LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
+/// A lookup of the directory that takes longer waits for the root's lock, whose holder can be waiting for a task.
+const DIRECTORY_LOOKUP_TIMEOUT: Duration = Duration::from_millis(500);
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 const EVICTION_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -67,12 +72,24 @@ impl KernelInodeLock {
     }
 }
 
-#[derive(Default)]
 pub(super) struct Writebacks {
     /// Those in progress, by the ID that is their name and their handle.
     running: HashMap<u64, Writeback>,
     /// The kernel's lookup count of their directory. It is 0 after an eviction.
     directory_lookup_count: u64,
+    /// The time of the start or of the last eviction, until the next lookup of the directory.
+    uncached_since: Option<Instant>,
+}
+
+impl Default for Writebacks {
+    fn default() -> Self {
+        let uncached_since = Some(Instant::now());
+        Self { running: HashMap::new(), directory_lookup_count: 0, uncached_since }
+    }
+}
+
+fn build_directory_lookup(mount_point: &Path) -> Task {
+    Task::LookUpDirectory { path: mount_point.join(&*DIRECTORY_NAME).into() }
 }
 
 impl FileSystem {
@@ -88,17 +105,19 @@ impl FileSystem {
     pub(super) async fn write_back_all_pages(&self) {
         let mut inodes = self.lock_inodes().list_changing_inodes();
         inodes.retain(|inode| inode.lock_state().may_have_dirty_pages());
-        let writebacks = join_all(inodes.iter().map(async |inode| {
-            self.write_back_pages(inode).await;
-            self.drop_pages(inode, ALL_PAGES).await;
-            self.write_back_pages(inode).await;
-        }));
+        let write_back = |inode| async move {
+            self.write_back_pages(&inode).await;
+            self.drop_pages(&inode, ALL_PAGES).await;
+            self.write_back_pages(&inode).await;
+        };
+        let writebacks =
+            futures::stream::iter(inodes).for_each_concurrent(MAX_WRITEBACK_COUNT, write_back);
         if tokio::time::timeout(self.client.timeout(), writebacks).await.is_err() {
             tracing::error!("the kernel has not written back all modified pages of mappings");
         }
     }
 
-    /// Returns `false` if the mount point no longer leads to this mount.
+    /// Returns `false` if the watchdog cannot reach the file.
     async fn sync_pages(&self, inode: &Arc<Inode>) -> bool {
         let is_success = self.run_on_file(inode, None, |path| Task::WriteBackPages { path }).await;
         if is_success {
@@ -116,7 +135,7 @@ impl FileSystem {
     }
 
     /// Waits for the running write to `inode`, and excludes later ones. Returns `None` after the
-    /// timeout, or if the mount point no longer leads to this mount.
+    /// timeout, or if the watchdog cannot reach the file.
     pub(super) async fn lock_kernel_inode(&self, inode: &Arc<Inode>) -> Option<KernelInodeLock> {
         let lock = self.request_kernel_lock(inode);
         tokio::time::timeout(self.client.timeout(), lock).await.ok()?.ok()
@@ -157,7 +176,7 @@ impl FileSystem {
         &self,
         inode: &Arc<Inode>,
         lock_sender: Option<oneshot::Sender<KernelInodeLock>>,
-        build_task: impl FnOnce(OsString) -> Task,
+        build_task: impl Fn(OsString) -> Task,
     ) -> bool {
         self.run_with_purpose(inode, lock_sender.map_or(Purpose::Other, Purpose::Lock), build_task)
             .await
@@ -175,15 +194,25 @@ impl FileSystem {
         &self,
         inode: &Arc<Inode>,
         purpose: Purpose,
-        build_task: impl FnOnce(OsString) -> Task,
+        build_task: impl Fn(OsString) -> Task,
     ) -> bool {
         // Ordinary handle IDs count from 1.
         let (id, (_release, release)) = (rand::random::<u64>() | 1 << 63, oneshot::channel());
         let writeback = Writeback { inode: inode.clone(), thread_id: None, _release, purpose };
         self.writebacks.lock().running.insert(id, writeback);
         let name = id.to_string();
-        let path = self.mount_point.join(&*DIRECTORY_NAME).join(&name).into_os_string();
-        let is_success = self.watchdog.run_task(build_task(path)).await;
+        let is_success = {
+            let build_path = |mount_point: &Path| mount_point.join(&*DIRECTORY_NAME).join(&name);
+            let mut task = pin!(self.run_at_mount_point(|it| build_task(build_path(it).into())));
+            let started_at = Instant::now();
+            loop {
+                match tokio::time::timeout(EVICTION_POLL_INTERVAL, &mut task).await {
+                    Ok(is_success) => break is_success,
+                    Err(_) if self.cancel_blocked_writeback(id, started_at) => break false,
+                    Err(_) => {}
+                }
+            }
+        };
         if is_success {
             // Before Linux 6.16, `sync_file_range` returns once the requests are queued.
             let _ = tokio::time::timeout(self.client.timeout(), release).await;
@@ -195,35 +224,52 @@ impl FileSystem {
         is_success
     }
 
-    /// Precedes the reply to an `opendir` of the root, which an `fsync` can follow.
+    /// Removes the name `id` if the watchdog cannot reach it. Once it has, the task must end by itself,
+    /// because the daemon would take its requests for those of a program.
+    fn cancel_blocked_writeback(&self, id: u64, started_at: Instant) -> bool {
+        let Writebacks { running, uncached_since, .. } = &mut *self.writebacks.lock();
+        let is_uncached = |since: Instant| since.elapsed() > DIRECTORY_LOOKUP_TIMEOUT;
+        let is_blocked =
+            started_at.elapsed() > self.client.timeout() || uncached_since.is_some_and(is_uncached);
+        is_blocked
+            && running.get(&id).is_some_and(|it| it.thread_id.is_none())
+            && running.remove(&id).is_some()
+    }
+
+    /// Runs the task that `build_task` makes of the mount point, which a rename of its parent can move.
+    pub(super) async fn run_at_mount_point(&self, build_task: impl Fn(&Path) -> Task) -> bool {
+        let mut previous = None;
+        while let Some(mount_point) =
+            self.find_mount_point().filter(|it| Some(it) != previous.as_ref())
+        {
+            let task = build_task(&mount_point);
+            let is_repeatable = task.is_repeatable();
+            let is_success = self.watchdog.run_task(task).await;
+            if is_success || !is_repeatable {
+                return is_success;
+            }
+            previous = Some(mount_point);
+        }
+        false
+    }
+
+    /// Makes the kernel cache the name of the hidden directory.
     pub(crate) async fn cache_writeback_directory(&self) {
-        let path = self.mount_point.join(&*DIRECTORY_NAME).into_os_string();
-        let lookup = self.watchdog.run_task(Task::LookUpDirectory { path });
-        let _ = tokio::time::timeout(DIRECTORY_LOOKUP_TIMEOUT, lookup).await;
+        self.run_at_mount_point(build_directory_lookup).await;
     }
 
     /// Follows each `FUSE_FORGET`.
     pub(super) fn forget_writeback_directory(&self, inode_number: u64, lookup_count: u64) {
-        if inode_number == DIRECTORY_INODE {
-            self.writebacks.lock().directory_lookup_count -= lookup_count;
+        if inode_number != DIRECTORY_INODE {
+            return;
         }
-    }
-
-    /// Serves an `fsync` of the root. If the kernel has evicted the hidden directory, the watchdog waits
-    /// for this call, which therefore fails once a writeback is blocked. The next call succeeds.
-    pub(crate) async fn sync_root(self: Arc<Self>) -> Result<()> {
-        let is_watchdog_blocked = || {
-            let Writebacks { running, directory_lookup_count } = &*self.writebacks.lock();
-            *directory_lookup_count == 0 && running.values().any(|it| it.thread_id.is_none())
-        };
-        // In a task, because a writeback must not be canceled.
-        let file_system = self.clone();
-        let mut sync = tokio::spawn(async move { file_system.sync_file_system().await });
-        loop {
-            match tokio::time::timeout(EVICTION_POLL_INTERVAL, &mut sync).await {
-                Ok(result) => return result.unwrap_or(Err(Errno::EIO)),
-                Err(_) if is_watchdog_blocked() => return Err(Errno::ESTALE),
-                Err(_) => {}
+        let mut writebacks = self.writebacks.lock();
+        writebacks.directory_lookup_count -= lookup_count;
+        if writebacks.directory_lookup_count == 0 {
+            writebacks.uncached_since = Some(Instant::now());
+            drop(writebacks);
+            if let Some(mount_point) = self.find_mount_point() {
+                self.watchdog.start_task(build_directory_lookup(&mount_point));
             }
         }
     }
@@ -238,7 +284,9 @@ impl FileSystem {
         }
         let name = requested.name.to_str()?;
         if requested.parent == ROOT_INODE && name == *DIRECTORY_NAME {
-            self.writebacks.lock().directory_lookup_count += 1;
+            let mut writebacks = self.writebacks.lock();
+            writebacks.directory_lookup_count += 1;
+            writebacks.uncached_since = None;
             let ino = INodeNo(DIRECTORY_INODE);
             let attributes = FileAttr { ino, ..self.build_root_attributes() };
             let (timeout, name_timeout) = (DIRECTORY_NAME_TIMEOUT, DIRECTORY_NAME_TIMEOUT);

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::inode_state::CacheSize;
 
-/// Exceeds the length of a message with the longest path.
-const MAX_MESSAGE_BYTES: usize = 8 << 10;
+/// Exceeds the length of a message with the longest path below the longest mount point.
+const MAX_MESSAGE_BYTES: usize = 9 << 10;
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Message {
@@ -51,6 +51,13 @@ pub(crate) enum Task {
     LoadPages { path: OsString },
     /// Makes the kernel forget `name` in the directory `parent`, and waits for that directory's lock.
     DropName { parent: u64, name: String },
+}
+
+impl Task {
+    /// After the release of the first attempt's handle, a second truncation would really truncate.
+    pub(crate) fn is_repeatable(&self) -> bool {
+        !matches!(self, Self::TruncateFile { .. })
+    }
 }
 
 impl Message {

@@ -113,8 +113,7 @@ impl Watchdog {
             self.send_message(&Message::RunTask { task: task.clone(), token, generation });
             match receiver.await {
                 Ok(is_success) => return is_success,
-                // After the release of the first attempt's handle, a second would really truncate.
-                Err(_) if matches!(task, Task::TruncateFile { .. }) => return false,
+                Err(_) if !task.is_repeatable() => return false,
                 Err(_) => {}
             }
         }
@@ -162,18 +161,28 @@ fn clone_device(device: BorrowedFd<'_>) -> io::Result<File> {
 
 /// `wait` reports a process only once all its threads have ended. No signal ends one that waits for a
 /// locked page, and the read of that page can be waiting for the next watchdog.
-async fn wait_for_main_thread_exit(thread: Option<OwnThread>) {
-    while thread.and_then(OwnThread::read_state) != Some('Z') {
+///
+/// Also returns once the thread has been stopped for `stop_timeout`, which so bounds each wait for a task.
+async fn wait_for_main_thread_exit(thread: Option<OwnThread>, stop_timeout: Duration) {
+    // It does not count the time for which the daemon is stopped too.
+    let mut stopped_time = Duration::ZERO;
+    while stopped_time <= stop_timeout {
+        match thread.and_then(OwnThread::read_state) {
+            Some('Z') => return,
+            Some('T') => stopped_time += EXIT_POLL_INTERVAL,
+            _ => stopped_time = Duration::ZERO,
+        }
         sleep(EXIT_POLL_INTERVAL).await;
     }
 }
 
-/// Starts `command` again whenever `child` is killed, and then calls `on_restart`, because the
-/// deadlines are lost. Returns only if the watchdog fails.
+/// Starts `command` again whenever `child` is killed or stays stopped, and then calls `on_restart`,
+/// because the deadlines are lost. Returns only if the watchdog fails.
 pub(crate) async fn supervise_watchdog(
     watchdog: &Watchdog,
     mut command: Command,
     mut child: Child,
+    stop_timeout: Duration,
     on_restart: impl Fn(),
 ) -> io::Result<()> {
     loop {
@@ -181,12 +190,13 @@ pub(crate) async fn supervise_watchdog(
         let status = tokio::select! {
             biased;
             status = child.wait() => Some(status?),
-            () = wait_for_main_thread_exit(main_thread) => None,
+            () = wait_for_main_thread_exit(main_thread, stop_timeout) => None,
         };
         if let Some(status) = status.filter(|status| status.code().is_some()) {
             return Err(io::Error::other(format!("the watchdog process failed with {status}")));
         }
         tracing::warn!(?status, "restarting the watchdog process");
+        let _ = child.start_kill();
         tokio::spawn(async move { child.wait().await });
         command.env(GENERATION_VARIABLE, watchdog.begin_generation().to_string());
         child = watchdog.spawn_process(&mut command)?;
