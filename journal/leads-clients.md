@@ -1,6 +1,6 @@
 # Leads on the S3 endpoint, the mount and the tree commands
 
-A model tried these on release 0.3.0. The expected failures are in `tests/test_known_client_issues.py`.
+A model tried these on release 0.3.0. The expected failures are in `tests/test_known_client_issues.py` and `tests/test_known_s3_order_issues.py`.
 
 ## Tried
 
@@ -10,6 +10,7 @@ A model tried these on release 0.3.0. The expected failures are in `tests/test_k
 | Objects of 101 to 125 MiB through two HTTPS endpoints, with aws-chunked bodies, while peers and endpoints are killed, stopped and paused, and peers are cut off | Held in two runs of 6 peers, with chunks of 4 MiB and 256 KiB: 31 faults, 98 acknowledged writes and 112 complete reads. |
 | Slow uploads over HTTPS | [They fail after 500 s](bugs/interim-responses-exceed-python-limit.md). |
 | A PutObject, CopyObject or removal whose client has timed out, followed by a later write, over HTTP and HTTPS | Held: none of 20 was applied late. |
+| Such a PutObject whose close does not reach the endpoint | [A loss](bugs/timed-out-put-replaces-later-write.md). |
 | rclone 1.73 and the AWS CLI 2.36 over HTTPS: sync, move and removal, with a file of 210 MiB and unusual names | Held. |
 | A move between buckets whose copy meets an outage, by rclone 1.60 and 1.73, the AWS CLI 2.36 and s3fs | Held: each reports the error and keeps the source. |
 | 10,000 parts with scattered blob IDs, with a user's credential: read, copy, list, `fsck` and append | Held. A GetObject took 2.8 s. |
@@ -31,7 +32,7 @@ A model tried these on release 0.3.0. The expected failures are in `tests/test_k
 
 All are from reading.
 
-- A PutObject whose client has timed out behind a cut link or a proxy, so that the endpoint sees no close, could be applied after that client's next write.
+- CopyObject, CompleteMultipartUpload and DeleteObjects could be applied late like a PutObject whose close is lost.
 - `rm -r` with only the root index unavailable for 3 s records no command ID, if the client has not learned the feature level by then.
 - `spill.rs` has no checksum of its own. After a failed writeback, a page that keeps an older state could lose entries silently; one of zeros causes a panic.
 - `Run::list_all` takes a read error of the spool directory for an empty one, so a marker could precede an earlier mount's queued commit.
