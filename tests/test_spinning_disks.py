@@ -1,0 +1,95 @@
+"""Holders whose disks need a seek for each chunk. Only `pytest.fail` is an expected failure."""
+
+import json
+import os
+import shutil
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+from local_cluster import start_cluster, wait_until
+from test_known_issues import check_equal, expect_failure
+
+CHUNK_BYTES = 64 << 10
+CLUSTER_OPTIONS = ("--chunk-size", CHUNK_BYTES)
+# A holder has then discarded the hashes of the first 1,024 chunks from its memory.
+LARGE_CHUNK_COUNT = 2100
+# The number of chunks that the confirmation of a shared file compares.
+COMPARED_CHUNK_COUNT = 256
+SEGMENT_CHUNK_COUNT = 64
+
+
+def build_disk_variables(directory, seek_ms):
+    library = directory / "chunk_seeks.so"
+    library_source = Path(__file__).with_name("chunk_seeks.c")
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, library_source], check=True)
+    return {"LD_PRELOAD": str(library), "SEEK_MS": str(seek_ms)}
+
+
+def list_chunk_files(directory):
+    return list(directory.glob(f"peers/*/data/chunks/*.{CHUNK_BYTES}"))
+
+
+def check_success(result):
+    if result.returncode != 0:
+        pytest.fail(f"exit code {result.returncode}: {result.stderr.decode()}")
+
+
+@pytest.fixture
+def cold_cluster(tmp_path):
+    """3 restarted peers. /data/tree equals `tmp_path / "source"`, and its comparison takes 10 s."""
+    (tmp_path / "source").mkdir()
+    (tmp_path / "source/file").write_bytes(os.urandom(COMPARED_CHUNK_COUNT * CHUNK_BYTES))
+    with start_cluster(tmp_path / "cluster", 3, *CLUSTER_OPTIONS) as cluster:
+        cluster.run("put", "-r", tmp_path / "source", "/data/tree")
+    variables = build_disk_variables(tmp_path, seek_ms=40)
+    with start_cluster(tmp_path / "cluster", 3, **variables) as cluster:
+        yield cluster
+
+
+@expect_failure(reason="the holders must read the trailers of the whole file within one timeout")
+def test_file_is_committed_although_its_trailers_take_longer_than_the_timeout(tmp_path):
+    (tmp_path / "file").write_bytes(bytes(LARGE_CHUNK_COUNT * CHUNK_BYTES))
+    variables = build_disk_variables(tmp_path, seek_ms=15)
+    with start_cluster(tmp_path / "cluster", 3, *CLUSTER_OPTIONS, **variables) as cluster:
+        arguments = ("--timeout", "10s", tmp_path / "file", "/data/file")
+        check_success(cluster.run("put", *arguments, check=False))
+
+
+@expect_failure(reason="a confirmation that takes over 3 s counts as a lack of copies")
+def test_repeated_tree_upload_skips_a_file_on_cold_disks(cold_cluster, tmp_path):
+    result = cold_cluster.run("put", "--json", "-r", tmp_path / "source", "/data/tree")
+    check_equal(json.loads(result.stdout.splitlines()[-1])["written_count"], 0)
+
+
+@expect_failure(reason="the progress of the holders does not restart the timeout")
+def test_file_on_cold_disks_is_copied(cold_cluster):
+    arguments = ("--timeout", "4s", "/data/tree/file", "/data/copy")
+    check_success(cold_cluster.run("cp", *arguments, check=False))
+
+
+@expect_failure(reason="a witness spends its time limit on trailers, and re-hashes no chunk")
+def test_first_drop_on_busy_disks_removes_a_surplus_copy(tmp_path):
+    directory = tmp_path / "cluster"
+    with start_cluster(directory, 7, *CLUSTER_OPTIONS) as cluster:
+        cluster.run("put", "-", "/data/file", input=bytes(SEGMENT_CHUNK_COUNT * CHUNK_BYTES))
+        wait_until(lambda: len(list_chunk_files(directory)) >= 6 * SEGMENT_CHUNK_COUNT, "6 copies")
+    for source in list_chunk_files(directory):
+        for chunk_directory in directory.glob("peers/*/data/chunks"):
+            if not (chunk_directory / source.name).exists():
+                shutil.copy(source, chunk_directory)
+    assert len(list_chunk_files(directory)) == 7 * SEGMENT_CHUNK_COUNT
+
+    # A witness has 6 s, which suffices for several re-hashes but not for 16 trailers. So the
+    # attempts with 64, 32 and 16 chunks fail, which takes over 19 s.
+    variables = build_disk_variables(tmp_path, seek_ms=400) | {"SEEK_EVERY_READ": "1"}
+    deadline = time.monotonic() + 19
+    with start_cluster(directory, 7, **variables):
+        while time.monotonic() < deadline:
+            time.sleep(0.2)
+            chunk_count = len(list_chunk_files(directory))
+            if chunk_count < 7 * SEGMENT_CHUNK_COUNT and time.monotonic() < deadline:
+                return
+        pytest.fail("every chunk still has 7 copies")
