@@ -139,6 +139,7 @@ impl<T: Table> State<T> {
                 check_role(identity, &[Role::Admin, Role::Peer])
             }
             Query::ListPlaintextBlobs { .. } => check_role(identity, &[Role::Admin]),
+            Query::PermitRepair(_) => self.check_owner(identity),
             Query::GetBlobStatuses(_) => check_role(identity, &[Role::Admin, Role::Peer]),
             Query::GetSegmentHashes(_) if identity.role == Role::Peer => Ok(()),
             _ => self.check_access(identity, Access::Read),

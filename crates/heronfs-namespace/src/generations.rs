@@ -3,6 +3,8 @@
 //! Voters that were restored from disk images cannot tell that from a restart, and both start a new
 //! generation. So the first command of each generation skips blob, version, node and sequence numbers
 //! in proportion to the time since the previous one began, which exceeds what any log can have issued.
+//! After a forced recovery, the lost log may have skipped too. So from level 4 the numbers then continue
+//! at the Unix time in microseconds, and a later recovery from the same state has greater ones.
 //! The serials of machines have too few bits for that, so they continue at a random one.
 
 use std::time::Duration;
@@ -17,12 +19,15 @@ use crate::error::StorageError;
 use crate::keys;
 use crate::records::Header;
 use crate::state::{State, Table, WritableState};
-use crate::{Genesis, Proposer};
+use crate::{Command, Genesis, Proposer, ReplayRules};
 
 /// A random skip is at least this long, more than a lost part of the log can have used.
 const MIN_RANDOM_SKIP: u64 = 1 << 36;
 /// A longer generation, or a wrong clock, gives a random skip, so that the numbers cannot run out.
 const MAX_GENERATION_AGE: Duration = Duration::from_secs(4 * 365 * 86_400);
+
+/// No number continues at a later Unix time in microseconds, which is in the year 2112.
+const MAX_TIME_NUMBER: u64 = 1 << 52;
 
 /// The counters of a state after the skip of its current generation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,6 +58,14 @@ impl Header {
 }
 
 impl<T: Table> State<T> {
+    /// Returns whether `command` would skip the numbers that a forced recovery may have lost.
+    pub fn is_forced_skip_due(&self, command: &Command) -> bool {
+        let generation = self.header.generation_start.map(|start| start.generation);
+        command.rules >= ReplayRules::LEVEL_4
+            && self.header.is_reclaim_suspended
+            && command.proposer.is_some_and(|proposer| Some(proposer.generation) != generation)
+    }
+
     /// Returns whether this state has skipped the ID, so that only a lost log can have issued it.
     pub fn is_skipped(&self, blob_id: BlobId) -> Result<bool, StorageError> {
         let mut ranges =
@@ -81,17 +94,24 @@ impl WritableState<'_> {
         let age =
             Some(header.wall_time.measure_since(start.time)).filter(|it| *it < MAX_GENERATION_AGE);
         let nonce = member_id.0 ^ header.wall_time.0 as u64;
-        let skip_numbers = |current: u64, start: u64, convert: fn(&Duration) -> u128| {
-            let target = age.map(|age| start + convert(&age) as u64);
+        let is_forced = self.rules >= ReplayRules::LEVEL_4 && header.is_reclaim_suspended;
+        let time_number = header.wall_time.measure_since(UnixTime(0)).as_micros() as u64;
+        let min_number = Some(time_number).filter(|number| is_forced && *number < MAX_TIME_NUMBER);
+        let skip_numbers = |current: u64, start: u64, convert: fn(&Duration) -> u128, min| {
+            let target = age.map(|age| start + convert(&age) as u64).max(min);
             target.filter(|target| *target > current).unwrap_or(current + draw_skip(nonce))
         };
         // Users see these numbers, and JSON has 53 bits. A new group has issued none.
-        if previous_time != UnixTime::default() {
-            header.last_id = skip_numbers(current.last_id, start.last_id, Duration::as_micros);
-            header.sequence = skip_numbers(current.sequence, start.sequence, Duration::as_micros);
+        if previous_time != UnixTime::default() || is_forced {
+            header.last_id =
+                skip_numbers(current.last_id, start.last_id, Duration::as_micros, min_number);
+            header.sequence =
+                skip_numbers(current.sequence, start.sequence, Duration::as_micros, min_number);
         }
-        let (epoch, blob_count) =
-            (header.epoch, skip_numbers(current.blob_count, start.blob_count, Duration::as_nanos));
+        let (epoch, blob_count) = (
+            header.epoch,
+            skip_numbers(current.blob_count, start.blob_count, Duration::as_nanos, None),
+        );
         header.epoch_blobs.insert(epoch, EpochBlobs::Allocated(blob_count));
         header.generation_start = Some(header.describe_start(generation, header.wall_time));
         if let Ok(volume) = self.get_volume() {

@@ -12,7 +12,7 @@ use heronfs_proto::{CHUNKS_PER_SEGMENT, Capability, FeatureLevel, Identity};
 
 use crate::error::{Result, check_limit};
 use crate::keys;
-use crate::records::{Node, NodeStatus};
+use crate::records::{BlobRecord, Node, NodeStatus};
 use crate::state::{State, Table};
 
 /// `Open` returns the hashes of one segment or stripe group, and this many more for each blob after
@@ -147,6 +147,14 @@ impl<T: Table> State<T> {
             }
             Query::ListPlaintextBlobs { start_after, includes_pending } => {
                 Reply::PlaintextBlobs(self.list_plaintext_blobs(*start_after, *includes_pending)?)
+            }
+            &Query::PermitRepair(blob_id) => {
+                let Some(BlobRecord::Live { length: limit_bytes, .. }) = self.find_blob(blob_id)?
+                else {
+                    return Err(IndexError::NoSuchBlob(blob_id).into());
+                };
+                let (blob_ids, capability) = (vec![blob_id], Capability::default());
+                Reply::LimitedUploads { blob_ids, capability, limit_bytes }
             }
             Query::GetVolumeInfo => Reply::VolumeInfo(self.get_volume_info(identity)?),
             Query::ListParts { path, upload_id, start_after, limit } => {

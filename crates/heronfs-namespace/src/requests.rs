@@ -161,14 +161,14 @@ impl WritableState<'_> {
         Ok(())
     }
 
-    /// The state may lack acknowledged commands, so no number that they used may be used again. The
-    /// gap depends on `epoch`, so that two recoveries from one old state do not collide either.
+    /// The state may lack acknowledged commands, so no number that they used may be used again. From
+    /// level 4 the first command of the generation skips those, because it has a confirmed time.
     fn start_epoch(&mut self, epoch: u64) -> Result<(), StorageError> {
         let header = &mut self.header;
         if header.epoch == epoch {
             return Ok(());
         }
-        let gap = draw_skip(epoch);
+        let gap = if self.rules >= ReplayRules::LEVEL_4 { 1 } else { draw_skip(epoch) };
         header.epoch = epoch;
         header.is_reclaim_suspended = true;
         header.last_id += gap;

@@ -55,6 +55,8 @@ impl<T: Table> State<T> {
             || !self.has_derived_records()?
             // A disk image of a new volume must not look like one that has issued no number.
             || command.proposer.is_some() && self.header.generation_start.is_none()
+            // Until then, holders refuse capabilities after a grant removal of the lost log.
+            || self.is_forced_skip_due(command)
             || self.is_lock_maintenance_due(clock)?
             || self.has_deleted_snapshots()?
             || command.elapsed.is_some() && self.is_quota_maintenance_due(clock)?

@@ -28,6 +28,11 @@ impl SegmentHashes {
         self.0.keys().sum()
     }
 
+    /// Returns the hash of `chunk_id`, which is of this segment.
+    pub fn get_hash(&self, chunk_id: ChunkId) -> Option<Hash> {
+        self.0.get(&chunk_id.bit()).copied()
+    }
+
     /// Adds the hashes of `other`, which is of the same segment.
     pub fn merge(&mut self, other: &Self) {
         self.0.extend(&other.0);

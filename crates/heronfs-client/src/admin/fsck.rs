@@ -15,7 +15,7 @@ use heronfs_proto::admin::COPY_HISTOGRAM_BUCKETS;
 use heronfs_proto::control::Holder;
 use heronfs_proto::index::Entry;
 use heronfs_proto::path::RemotePath;
-use heronfs_proto::{ChunkBitmap, MIN_COPIES, SegmentId};
+use heronfs_proto::{ChunkBitmap, ChunkId, Hash, MIN_COPIES, SegmentId};
 
 pub use self::copy_cache::CopyCache;
 use self::copy_counter::{ConfirmedCopies, CopyCounter, has_minimum};
@@ -154,6 +154,27 @@ impl Client {
         });
         let results = checks.buffer_unordered(MAX_CONCURRENT_BATCHES);
         results.try_fold(true, |all, is_healthy| ready(Ok(all && is_healthy))).await
+    }
+
+    /// Returns the chunks of the file `entry` that have fewer than 3 live copies, with their hashes.
+    pub(crate) async fn list_chunks_at_risk(
+        &self,
+        entry: &Entry,
+    ) -> Result<BTreeMap<ChunkId, Hash>> {
+        let chunks = list_file_chunks(self.parameters().chunk_size, entry).into_iter();
+        let segments = BTreeMap::from_iter(chunks.map(|(id, copies)| (id, copies.chunks)));
+        let counter = CopyCounter::new(self.clone(), Arc::new(|_| true)).await;
+        let (copies, mut hashes) = (counter.count_copies(&segments).await?, BTreeMap::new());
+        for (segment_id, chunks) in segments {
+            let mut chunk_ids = Vec::from_iter(segment_id.list_chunks(chunks));
+            chunk_ids.retain(|id| !has_minimum(&copies, segment_id, id.bit()));
+            let chunks = chunk_ids.iter().map(|id| id.bit()).sum();
+            let segment_hashes = self.get_segment_hashes(segment_id, chunks).await?;
+            hashes.extend(
+                chunk_ids.into_iter().filter_map(|id| Some((id, segment_hashes.get_hash(id)?))),
+            );
+        }
+        Ok(hashes)
     }
 
     fn run_check(

@@ -16,6 +16,7 @@ mod local_file;
 mod lookahead;
 mod name_reservation;
 mod next_placement;
+mod repair;
 mod shared_chunks;
 mod spool;
 mod upload;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use heronfs_namespace::{Operation, Proposer, ReplayRules};
+use heronfs_namespace::{Operation, Proposer};
 use heronfs_proto::consensus::{Generation, MemberId};
 use heronfs_proto::index::{BlobStatus, Entry, IndexRequest, Mutation, UnixTime, UploadRequest};
 
@@ -12,7 +12,7 @@ const HOUR: Duration = Duration::from_secs(3600);
 
 pub fn start_generation(group: &Group, generation: u64, member_id: u64) {
     let proposer = Proposer { generation: Generation(generation), member_id: MemberId(member_id) };
-    let command = group.build_command(ReplayRules::LEVEL_3, Operation::Maintain);
+    let command = group.build_command(group.feature_level.into(), Operation::Maintain);
     group.apply_command(&command.with_proposer(Some(proposer))).unwrap();
 }
 
@@ -81,4 +81,25 @@ fn blob_of_a_lost_log_is_kept_until_the_loss_is_confirmed() {
     assert_eq!(blob_ids.map(|id| restored.get_blob_status(id)), [Live, Dead, Unknown, Dead]);
     restored.apply_mutation(Mutation::ConfirmRecovery).unwrap();
     assert_eq!(blob_ids.map(|id| restored.get_blob_status(id)), [Live, Dead, Dead, Dead]);
+}
+
+#[test]
+fn each_forced_recovery_from_one_state_issues_larger_numbers_than_the_earlier_ones() {
+    let (mut time, mut previous) = (restore_image().now, (0, 0));
+    for generation in 2..10 {
+        // The state is that of an export, which may itself follow a forced recovery.
+        let mut group = restore_image();
+        if generation > 5 {
+            group.start_epoch(1, &[0]);
+            start_generation(&group, 2, 2);
+        }
+        group.start_epoch(u64::MAX / generation, &[0]);
+        time = time.add_duration(Duration::from_secs(1));
+        let first = write_files(&mut group, time, 10 * generation, generation).remove(0);
+        assert!(first.version.0 > previous.0 && group.get_volume_info().sequence > previous.1);
+        time = time.add_duration(HOUR);
+        let last = write_files(&mut group, time, 10 * generation + 1, generation).remove(2);
+        previous = (last.version.0, group.get_volume_info().sequence);
+        assert!(previous.0 < 1 << 53);
+    }
 }

@@ -139,6 +139,9 @@ pub enum Query {
         #[serde(default)]
         includes_pending: bool,
     },
+    /// `LimitedUploads`: permits storing the chunks of the live blob `blob_id` again. Owners and
+    /// administrators only.
+    PermitRepair(BlobId),
 }
 
 impl Query {

@@ -33,6 +33,7 @@ mod old_disks;
 mod packaging;
 mod packs;
 mod peer_faults;
+mod protected_files;
 mod repair;
 mod request_routing;
 mod restart;

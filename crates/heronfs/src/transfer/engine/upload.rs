@@ -196,8 +196,13 @@ impl Uploader {
         }
     }
 
-    /// Skips the file if `entry` has its content on 3 live peers. After an error of the comparison
-    /// the file is stored, which reports any that persists.
+    async fn is_protected(&self, path: &RemotePath) -> bool {
+        let result = self.client.check_change(path).await;
+        matches!(result, Err(Error::Index(error)) if error.get_restriction().is_some())
+    }
+
+    /// Skips the file if `entry` has its content on 3 live peers, and repairs a protected one. After an
+    /// error of the comparison the file is stored, which reports any that persists.
     async fn compare_file(
         &self,
         job: &Job,
@@ -210,31 +215,36 @@ impl Uploader {
         let attributes = read_attributes(&file.metadata()?);
         let is_identical =
             async || compare_local_file(&self.client, &path, entry, &file).await.unwrap_or(false);
-        if is_identical().await {
-            if self.client.has_required_copies(entry).await {
-                let is_unchanged = (attributes.mode, attributes.modified)
-                    == (Some(entry.mode), Some(entry.modified));
-                return Ok(match is_unchanged {
-                    true => Change::None(ItemOutcome::Skipped),
-                    false => build_attribute_change(path, entry, attributes),
-                });
+        let has_content = is_identical().await;
+        if has_content && self.client.has_required_copies(entry).await {
+            let is_unchanged =
+                (attributes.mode, attributes.modified) == (Some(entry.mode), Some(entry.modified));
+            return Ok(match is_unchanged {
+                true => Change::None(ItemOutcome::Skipped),
+                false => build_attribute_change(path, entry, attributes),
+            });
+        }
+        // Without a hash of the whole content, the comparison has needed the lost chunks.
+        if (has_content || entry.blake3.is_none()) && self.is_protected(&path).await {
+            self.client.repair_file(&path, file.try_clone()?).await?;
+            if is_identical().await && self.client.has_required_copies(entry).await {
+                return Ok(Change::None(ItemOutcome::from_entry(entry)));
             }
-            if entry.etag.is_some() || !entry.metadata.is_empty() {
-                // The comparison follows the hash, so that the hash is that of the entry's content.
-                let hash = hash_local_file(&file).await?;
-                if is_identical().await {
-                    bar.add_total_bytes(entry.size);
-                    let upload = self.client.start_upload(&path.volume, entry.size);
-                    let local = self.get_local_path(&job.pair.key);
-                    let mut content = upload.finish_with_file(local.open_regular_file()?).await?;
-                    anyhow::ensure!(content.blake3() == hash, "it has changed; nothing was stored");
-                    let metadata = Some(entry.copy_metadata_with_parts());
-                    let attributes = Attributes { metadata, ..content.file_attributes.clone() };
-                    content.etag = entry.etag.clone();
-                    let options = WriteOptions { attributes, ..WriteOptions::default() };
-                    let entry = self.client.commit(&path, content, options).await?;
-                    return Ok(Change::None(ItemOutcome::from_entry(&entry)));
-                }
+        } else if has_content && (entry.etag.is_some() || !entry.metadata.is_empty()) {
+            // The comparison follows the hash, so that the hash is that of the entry's content.
+            let hash = hash_local_file(&file).await?;
+            if is_identical().await {
+                bar.add_total_bytes(entry.size);
+                let upload = self.client.start_upload(&path.volume, entry.size);
+                let local = self.get_local_path(&job.pair.key);
+                let mut content = upload.finish_with_file(local.open_regular_file()?).await?;
+                anyhow::ensure!(content.blake3() == hash, "it has changed; nothing was stored");
+                let metadata = Some(entry.copy_metadata_with_parts());
+                let attributes = Attributes { metadata, ..content.file_attributes.clone() };
+                content.etag = entry.etag.clone();
+                let options = WriteOptions { attributes, ..WriteOptions::default() };
+                let entry = self.client.commit(&path, content, options).await?;
+                return Ok(Change::None(ItemOutcome::from_entry(&entry)));
             }
         }
         bar.add_total_bytes(entry.size);
