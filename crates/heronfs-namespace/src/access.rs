@@ -187,6 +187,7 @@ impl<T: Table> State<T> {
             Mutation::SetQuota(_)
             | Mutation::ContinueAfter(_)
             | Mutation::ReplaceBlob { .. }
+            | Mutation::RetainExported { .. }
             | Mutation::ConfirmRecovery => {
                 self.check_open()?;
                 check_role(identity, &[Role::Admin])

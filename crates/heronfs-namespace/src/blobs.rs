@@ -20,6 +20,9 @@ use crate::records::{BlobRecord, IndexTime, PendingBlob};
 use crate::state::{State, Table, WritableState};
 use crate::validation::validate_etag;
 
+/// One request gets at most the remaining pending uploads divided by this.
+const MIN_REMAINING_ALLOCATIONS: u64 = 512;
+
 impl<T: Table> State<T> {
     pub fn find_blob(&self, blob_id: BlobId) -> Result<Option<BlobRecord>> {
         if blob_id.volume_id != self.get_volume()?.volume_id {
@@ -184,6 +187,20 @@ impl WritableState<'_> {
         Ok(pending_blob_ids)
     }
 
+    /// Returns how many of `count` blobs `owner` gets. From level 4 it never has more pending uploads
+    /// than remain for the others, and gets fewer spares as they run out, because a client that exits
+    /// leaves its spares for the whole timeout.
+    fn limit_allocation(&self, owner: PeerId, count: u64) -> Result<u64> {
+        if self.rules < ReplayRules::LEVEL_4 {
+            return Ok(count);
+        }
+        let own_count = self.get(&keys::pending_count(owner))?.unwrap_or(0);
+        let charged_count = self.header.usage.pending_upload_count + own_count;
+        let subject = "the number of pending uploads, with those of this credential counted twice,";
+        check_limit(subject, charged_count + 1, MAX_PENDING_UPLOADS)?;
+        Ok(count.min((MAX_PENDING_UPLOADS - charged_count).div_ceil(MIN_REMAINING_ALLOCATIONS)))
+    }
+
     /// Packed blobs start a new pack, so that only one writer adds to each.
     fn allocate_blobs(
         &mut self,
@@ -198,7 +215,7 @@ impl WritableState<'_> {
             false => (next, 0),
         };
         let mut blob_ids = Vec::new();
-        for sequence in first..first + u64::from(count) {
+        for sequence in first..first + self.limit_allocation(owner, count.into())? {
             check_limit("the sequence number of a blob", sequence, BlobId::PACK_MARK - 1)?;
             self.header.epoch_blobs.insert(epoch, EpochBlobs::Allocated(sequence + 1));
             let blob_id = BlobId { volume_id, epoch, sequence: sequence | mark };
@@ -219,6 +236,9 @@ impl WritableState<'_> {
     ) -> Result<()> {
         let deadline = self.header.clock.add_duration(UPLOAD_TIMEOUT);
         self.header.usage.pending_upload_count += 1;
+        if is_encrypted {
+            self.add_pending_count(owner, 1)?;
+        }
         self.put(
             keys::blob(blob_id),
             &BlobRecord::Pending(PendingBlob { owner, deadline, hash_count, is_encrypted }),
@@ -229,7 +249,17 @@ impl WritableState<'_> {
     /// Cancels the timeout of a pending blob. The caller replaces or deletes its record.
     pub fn end_upload(&mut self, blob_id: BlobId, deadline: IndexTime) -> Result<()> {
         self.header.usage.pending_upload_count -= 1;
+        if let Some(BlobRecord::Pending(PendingBlob { owner, is_encrypted: true, .. })) =
+            self.get(&keys::blob(blob_id))?
+        {
+            self.add_pending_count(owner, -1)?;
+        }
         Ok(self.delete(keys::upload_item(deadline, blob_id))?)
+    }
+
+    fn add_pending_count(&mut self, owner: PeerId, change: i64) -> Result<()> {
+        let count = self.get(&keys::pending_count(owner))?.unwrap_or(0);
+        self.put_count(keys::pending_count(owner), count.strict_add_signed(change))
     }
 
     /// Stores whole pages, so a repeated or delayed request writes what is already there.

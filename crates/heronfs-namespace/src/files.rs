@@ -12,7 +12,6 @@ use crate::error::{Failure, Result, check_argument, check_limit};
 use crate::queries::check_reader_level;
 use crate::records::Node;
 use crate::state::WritableState;
-use crate::superseded::is_superseded_by;
 use crate::tree::Location;
 use crate::validation::validate_attributes;
 
@@ -69,7 +68,7 @@ impl WritableState<'_> {
                         entry.modified = node.entry.modified;
                     }
                 }
-                if is_superseded_by(&node.entry, destination.open_file) {
+                if self.is_superseded_by(&node.entry, destination.open_file) {
                     entry.superseded_since = Some(node.entry.get_first_commit_time());
                     self.supersede_version(&location, node)?;
                 } else {

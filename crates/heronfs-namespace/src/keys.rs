@@ -129,6 +129,11 @@ pub(crate) fn superseded_total() -> Key<u64> {
     from_tag(103)
 }
 
+/// The number of pending uploads that `owner` has begun from level 4.
+pub(crate) fn pending_count(owner: PeerId) -> Key<u64> {
+    from_tag(104).with_number((owner.0 >> 64) as u64).with_number(owner.0 as u64)
+}
+
 pub(crate) fn renames() -> QueueKey<RenameRecord> {
     from_tag(102)
 }

@@ -88,6 +88,8 @@ pub struct Effects {
     pub grant_removals: Vec<GrantRemoval>,
     /// The directories whose leases it has invalidated.
     pub changes: Changes,
+    /// By how much it has changed the total length of the keys and the records.
+    pub added_bytes: i64,
 }
 
 /// One state in a database: a redb table of its own. The handle holds no data.
@@ -161,7 +163,14 @@ impl Namespace {
                 feature_level: None,
             },
         };
-        Ok((response, Effects { grant_removals: state.list_grant_removals(grants)?, changes }))
+        Ok((
+            response,
+            Effects {
+                grant_removals: state.list_grant_removals(grants)?,
+                changes,
+                added_bytes: state.added_bytes,
+            },
+        ))
     }
 
     /// Returns which leases `mutations` of `identity` would invalidate.

@@ -66,6 +66,11 @@ impl<Item: Serialize, Cursor> PageBuilder<Item, Cursor> {
         self.push(cursor, item);
     }
 
+    /// Ends the page at its last cursor, which it must have.
+    pub fn truncate(&mut self) {
+        self.is_truncated = true;
+    }
+
     pub fn is_truncated(&self) -> bool {
         self.is_truncated
     }
@@ -157,6 +162,10 @@ impl<T: Table> Walk<'_, T> {
         while !self.page.is_truncated
             && let Some((mut key, entry)) = children.next().transpose()?
         {
+            if state.has_spent_read_budget() && self.page.last_cursor.is_some() {
+                self.page.truncate();
+                break;
+            }
             key.insert_str(0, directory_key);
             let Some(entry) = entry else {
                 self.page.push_optional(key, None);

@@ -27,7 +27,13 @@ impl WritableState<'_> {
                 check_limit("the size of the batch's reply", reply_bytes, MAX_PAGE_BYTES as u64)?;
                 state.authorize_mutation(identity, mutation)?;
                 state.check_snapshots_unchanged(mutation)?;
-                state.mutate_within_quota(|state| state.apply_mutation(identity, mutation))
+                match mutation {
+                    // A full quota must not prevent a backup.
+                    Mutation::RetainExported { .. } => state.apply_mutation(identity, mutation),
+                    _ => {
+                        state.mutate_within_quota(|state| state.apply_mutation(identity, mutation))
+                    }
+                }
             })?;
             if matches!((mutation, &outcome), (Mutation::RequireLock(_), Err(_))) {
                 outcomes.resize(mutations.len(), outcome);
@@ -134,6 +140,7 @@ impl WritableState<'_> {
             Mutation::ReplaceBlob { blob_id, manifest } => {
                 self.replace_blob(owner, *blob_id, manifest).and(DONE)
             }
+            Mutation::RetainExported { sequence } => self.retain_exported(*sequence).and(DONE),
             Mutation::ConfirmRecovery => {
                 self.confirm_recovery()?;
                 DONE

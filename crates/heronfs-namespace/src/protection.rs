@@ -136,7 +136,7 @@ impl WritableState<'_> {
         while !is_refused && let Some(parent) = unvisited.pop() {
             for child in self.scan_children(parent, "", "")? {
                 let child = child?.1.entry;
-                visited_count += 1;
+                visited_count += 1 + self.measure_decoding(&child) * ENTRIES_PER_WORK_UNIT;
                 unvisited.extend(child.is_directory().then_some(child.version));
                 is_refused = visited_count > max_count
                     || !child.is_directory() && is_protected(&child, directory.protection, now);

@@ -38,6 +38,7 @@ impl WritableState<'_> {
             for item in items {
                 let (key, (_, version)) = item?;
                 let retired = self.get_retired_entry(version)?;
+                self.spend_work(self.measure_decoding(&retired.entry));
                 next = Some(VersionCursor(key.bytes.clone()));
                 if retired.retirement.path.strip_prefix(path).is_none() {
                     continue;
@@ -47,6 +48,9 @@ impl WritableState<'_> {
                     superseded_count += 1;
                 } else {
                     self.discard_version(key, retired)?;
+                }
+                if self.work_budget == 0 && self.rules >= ReplayRules::LEVEL_4 {
+                    break;
                 }
             }
             self.spend_work(1);

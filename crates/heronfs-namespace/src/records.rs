@@ -61,6 +61,9 @@ pub(crate) struct Header {
     pub snapshots: SnapshotCounters,
     #[serde(default, with = "Since::<3>")]
     pub protection_count: u64,
+    /// An export may list a version up to this one as current, so none of them is superseded.
+    #[serde(default, with = "Since::<4>")]
+    pub last_exported_id: u64,
 }
 
 impl Header {
@@ -83,6 +86,7 @@ impl Header {
             generation_start: None,
             snapshots: SnapshotCounters::default(),
             protection_count: 0,
+            last_exported_id: 0,
         }
     }
 

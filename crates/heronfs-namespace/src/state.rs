@@ -1,5 +1,6 @@
 //! Typed and checksummed access to the table of one state, with rollback of a refused operation.
 
+use std::cell::Cell;
 use std::ops::Bound;
 
 use bytes::Bytes;
@@ -19,6 +20,15 @@ use crate::{Changes, Genesis, ReplayRules};
 /// The number of entries, versions or uploads that one command removes before it stops, so that no
 /// command delays the log for long.
 const WORK_BUDGET: usize = 1024;
+/// From level 4, the work budget also ends with this many written records, or bytes in them. One entry
+/// can have 10,000 references to blobs, or a path of 4 KiB in several records.
+const MAX_WRITE_COUNT: usize = 12 << 10;
+const MAX_WRITTEN_BYTES: usize = 768 << 10;
+/// From level 4, decoding an entry costs a unit of the work budget for this many blobs.
+const BLOBS_PER_WORK_UNIT: usize = 128;
+/// A page ends after this many reads of records. A long record counts once for each [`READ_UNIT_BYTES`].
+const MAX_READ_COUNT: usize = 32 << 10;
+const READ_UNIT_BYTES: usize = 512;
 
 pub(crate) type RawBytes = &'static [u8];
 
@@ -32,6 +42,12 @@ pub(crate) struct State<T> {
     pub header: Header,
     /// What remains of [`WORK_BUDGET`].
     pub work_budget: usize,
+    /// See [`MAX_READ_COUNT`]. No command may depend on it, so that reads stay free to change.
+    read_count: Cell<usize>,
+    write_count: usize,
+    written_bytes: usize,
+    /// By how much the command has changed the total length of the keys and the records.
+    pub added_bytes: i64,
     /// The rules of the command. In a query they are [`Header::min_rules`].
     pub rules: ReplayRules,
     /// From level 3, the name of the credential whose mutations are being applied.
@@ -72,11 +88,18 @@ fn build_record(key: &[u8], value: Encoded) -> Vec<u8> {
     encode_versioned_record(version, &(digest_key(key), value.bytes))
 }
 
+fn count_read(read_count: &Cell<usize>, record: &[u8]) {
+    read_count.update(|count| count + 1 + record.len() / READ_UNIT_BYTES);
+}
+
 fn read_value<V: DeserializeOwned>(
     table: &impl Table,
     key: &Key<V>,
+    read_count: &Cell<usize>,
 ) -> Result<Option<V>, StorageError> {
-    let Some(record) = table.get(key.bytes.as_slice())? else { return Ok(None) };
+    let record = table.get(key.bytes.as_slice())?;
+    count_read(read_count, record.as_ref().map_or(&[], |record| record.value()));
+    let Some(record) = record else { return Ok(None) };
     Ok(Some(verify_record(&key.bytes, record.value())?.decode()?))
 }
 
@@ -87,6 +110,10 @@ impl<T: Table> State<T> {
             rules: header.min_rules,
             header,
             work_budget: WORK_BUDGET,
+            read_count: Cell::new(0),
+            write_count: 0,
+            written_bytes: 0,
+            added_bytes: 0,
             author: None,
             changes: Changes::default(),
             undo_log: Vec::new(),
@@ -94,12 +121,22 @@ impl<T: Table> State<T> {
     }
 
     pub fn load(table: T) -> Result<Self, StorageError> {
-        let header = read_value(&table, &keys::header())?;
+        let header = read_value(&table, &keys::header(), &Cell::new(0))?;
         Ok(Self::new(table, header.ok_or(StorageError::Inconsistent("the header is missing"))?))
     }
 
     pub fn get<V: DeserializeOwned>(&self, key: &Key<V>) -> Result<Option<V>, StorageError> {
-        read_value(&self.table, key)
+        read_value(&self.table, key, &self.read_count)
+    }
+
+    /// Excludes the reads so far, which every page of the query repeats, from the budget.
+    pub fn renew_read_budget(&self) {
+        self.read_count.set(0);
+    }
+
+    /// Returns whether a query has read so much that its page should end.
+    pub fn has_spent_read_budget(&self) -> bool {
+        self.read_count.get() >= MAX_READ_COUNT
     }
 
     /// Reads a record that another record refers to.
@@ -122,6 +159,7 @@ impl<T: Table> State<T> {
         Ok(records.map_while(move |item| {
             let read_item = || {
                 let (key, record) = item?;
+                count_read(&self.read_count, record.value());
                 let value = verify_record(key.value(), record.value())?;
                 if !key.value().starts_with(&prefix.bytes) {
                     return Ok(None);
@@ -129,6 +167,20 @@ impl<T: Table> State<T> {
                 Ok(Some((Key::from_bytes(key.value().to_vec()), value.decode()?)))
             };
             read_item().transpose()
+        }))
+    }
+
+    /// Iterates over the records of a queue with the one-byte `prefix`, the last first.
+    pub fn scan_backwards<V: DeserializeOwned>(
+        &self,
+        prefix: Key<V>,
+    ) -> Result<impl Iterator<Item = Result<(Key<V>, V), StorageError>> + use<'_, T, V>, StorageError>
+    {
+        let end = [prefix.bytes[0] + 1];
+        Ok(self.table.range(prefix.bytes.as_slice()..end.as_slice())?.rev().map(|item| {
+            let (key, record) = item?;
+            let value = verify_record(key.value(), record.value())?.decode()?;
+            Ok((Key::from_bytes(key.value().to_vec()), value))
         }))
     }
 
@@ -189,6 +241,9 @@ impl<'a> WritableState<'a> {
         let record = build_record(&key.bytes, value);
         let previous = self.table.insert(key.bytes.as_slice(), record.as_slice())?;
         let previous = previous.map(|record| record.value().to_vec());
+        let byte_count = key.bytes.len() + record.len();
+        self.written_bytes += byte_count;
+        self.added_bytes += byte_count as i64;
         self.finish_write(key.bytes, previous)
     }
 
@@ -203,6 +258,13 @@ impl<'a> WritableState<'a> {
         key: Vec<u8>,
         previous: Option<Vec<u8>>,
     ) -> Result<(), StorageError> {
+        self.write_count += 1;
+        self.added_bytes -= previous.as_ref().map_or(0, |record| key.len() + record.len()) as i64;
+        if self.rules >= ReplayRules::LEVEL_4
+            && (self.write_count >= MAX_WRITE_COUNT || self.written_bytes >= MAX_WRITTEN_BYTES)
+        {
+            self.work_budget = 0;
+        }
         self.record_change_of_key(&key, previous.as_deref())?;
         self.undo_log.push((key, previous));
         Ok(())
@@ -214,10 +276,10 @@ impl<'a> WritableState<'a> {
         operation: impl FnOnce(&mut Self) -> Result<V>,
     ) -> Result<Result<V, IndexError>, StorageError> {
         self.undo_log.clear();
-        let previous_header = self.header.clone();
+        let previous = (self.header.clone(), self.added_bytes);
         let result = split_failure(operation(self))?;
         if result.is_err() {
-            self.header = previous_header;
+            (self.header, self.added_bytes) = previous;
             while let Some((key, previous)) = self.undo_log.pop() {
                 match previous {
                     Some(record) => self.table.insert(key.as_slice(), record.as_slice())?,
@@ -230,5 +292,10 @@ impl<'a> WritableState<'a> {
 
     pub fn spend_work(&mut self, unit_count: usize) {
         self.work_budget = self.work_budget.saturating_sub(unit_count);
+    }
+
+    /// Returns the units of the work budget that decoding `entry` has cost.
+    pub fn measure_decoding(&self, entry: &Entry) -> usize {
+        if self.rules >= ReplayRules::LEVEL_4 { entry.blobs.len() / BLOBS_PER_WORK_UNIT } else { 0 }
     }
 }

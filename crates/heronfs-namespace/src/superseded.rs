@@ -5,6 +5,7 @@
 //! that only superseded versions use are not in the volume's stored bytes. It stays readable by its
 //! number for the forced retention, so running reads finish as they would under a full quota.
 //! Those blobs have a limit of their own, the size of the quota, above which the oldest versions go.
+//! From level 4, a version that an export lists as current is retained like any other.
 
 use std::time::Duration;
 
@@ -23,14 +24,42 @@ impl<T: Table> State<T> {
         let item = self.get_first(keys::superseded_queue())?;
         Ok(item.map(|(_, (superseded, _))| superseded.add_duration(self.get_forced_retention())))
     }
-}
 
-/// Returns whether `commit` supersedes the version `replaced`.
-pub(crate) fn is_superseded_by(replaced: &Entry, commit: Option<OpenFileCommit>) -> bool {
-    commit.is_some_and(|commit| replaced.implicit_writer == Some(commit.open_file_id.get_digest()))
+    /// Returns whether `commit` supersedes the version `replaced`.
+    pub fn is_superseded_by(&self, replaced: &Entry, commit: Option<OpenFileCommit>) -> bool {
+        let writer = commit.map(|commit| commit.open_file_id.get_digest());
+        writer.is_some()
+            && replaced.implicit_writer == writer
+            && replaced.version.0 > self.header.last_exported_id
+    }
 }
 
 impl WritableState<'_> {
+    /// Retains the versions that were superseded after the state `sequence`, and exempts the current ones.
+    pub fn retain_exported(&mut self, sequence: u64) -> Result<()> {
+        self.header.last_exported_id = self.header.last_id;
+        let (mut items, mut earlier_time) = (Vec::new(), None);
+        for item in self.scan_backwards(keys::superseded_queue())? {
+            let (key, (time, version)) = item?;
+            // The commands of one instant are in the order of their versions.
+            if earlier_time.is_some_and(|earlier_time| time < earlier_time) {
+                break;
+            }
+            match self.get_retired_entry(version)?.sequence >= sequence {
+                true => items.push((key, version)),
+                false => earlier_time = Some(time),
+            }
+        }
+        for (key, version) in items.into_iter().rev() {
+            let node = self.get_required(&keys::node(version))?;
+            let retirement = self.get_retired_entry(version)?.retirement;
+            self.add_superseded_references(&node.entry, -1)?;
+            self.delete(key)?;
+            self.retire_version(node, retirement)?;
+        }
+        Ok(())
+    }
+
     /// Removes the file `node` from `location` without retaining it.
     pub fn supersede_version(&mut self, location: &Location, node: Node) -> Result<()> {
         self.detach_entry(location, &node)?;

@@ -15,8 +15,11 @@ pub struct FeatureLevel(pub u32);
 type RequestPredicate = fn(&IndexRequest) -> bool;
 
 /// The levels that have added variants to requests, each with a predicate for those requests.
-const INTRODUCED_REQUESTS: &[(FeatureLevel, RequestPredicate)] =
-    &[(FeatureLevel::LEVEL_2, has_level_2_mutation), (FeatureLevel::LEVEL_3, is_level_3_request)];
+const INTRODUCED_REQUESTS: &[(FeatureLevel, RequestPredicate)] = &[
+    (FeatureLevel::LEVEL_2, has_level_2_mutation),
+    (FeatureLevel::LEVEL_3, is_level_3_request),
+    (FeatureLevel::LEVEL_4, has_level_4_mutation),
+];
 
 fn has_level_2_mutation(request: &IndexRequest) -> bool {
     let IndexRequest::Mutate { mutations, .. } = request else { return false };
@@ -47,6 +50,11 @@ fn is_level_3_request(request: &IndexRequest) -> bool {
         }),
         request => matches!(request, IndexRequest::Upload(UploadRequest::BeginPacked { .. })),
     }
+}
+
+fn has_level_4_mutation(request: &IndexRequest) -> bool {
+    let IndexRequest::Mutate { mutations, .. } = request else { return false };
+    mutations.iter().any(|mutation| matches!(mutation, Mutation::RetainExported { .. }))
 }
 
 impl FeatureLevel {

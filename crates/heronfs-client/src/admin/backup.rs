@@ -6,9 +6,9 @@ use bytes::Bytes;
 use heronfs_proto::consensus::{
     ExportSummary, GroupRequest, GroupResponse, ImportPage, RecordPage,
 };
-use heronfs_proto::index::{IndexError, IndexRequest, Query, Reply};
+use heronfs_proto::index::{IndexError, IndexRequest, Mutation, Query, Reply};
 use heronfs_proto::path::Name;
-use heronfs_proto::{BootTime, Contact, RingKey};
+use heronfs_proto::{BootTime, Contact, FeatureLevel, RingKey};
 use heronfs_routing::{Group, IndexCall};
 
 use super::export_format::{ExportReader, write_end, write_header, write_page};
@@ -38,8 +38,15 @@ impl Client {
         self.require_admin_role()?;
         let key = RingKey::from_volume_name(volume.map_or("", Name::as_str));
         let transfer_id = rand::random();
+        let retaining_volume = match volume {
+            Some(volume) => self.can_retain_exported(volume).await?.then_some(volume),
+            None => None,
+        };
         let (source, (summary, mut data, mut next)) =
             self.start_export(volume.map_or(Group::Root, Group::from), key, transfer_id).await?;
+        if let Some(volume) = retaining_volume {
+            self.mutate(volume, Mutation::RetainExported { sequence: summary.sequence }).await?;
+        }
         let summary =
             ExportSummary { cluster_id: Some(self.network().credential().cluster_id()), ..summary };
         let wrap_error = |cause| Error::from_io("cannot write the export", cause);
@@ -51,6 +58,23 @@ impl Client {
         }
         write_end(&mut output).map_err(wrap_error)?;
         Ok(summary)
+    }
+
+    /// An index that accepts no writes needs its backup most, so that is no error.
+    async fn can_retain_exported(&self, volume: &Name) -> Result<bool> {
+        // The reply of the volume has the level, so the root index is not needed.
+        self.query(volume, Query::GetVolumeInfo).await?;
+        if self.network().get_feature_level() < FeatureLevel::LEVEL_4 {
+            return Ok(false);
+        }
+        let probe = self.with_timeout(PEER_TIMEOUT).check_writable(volume).await;
+        if let Err(error) = &probe {
+            tracing::warn!(
+                "the versions of open files in this export are kept for only an hour; export again \
+                 once the index accepts writes ({error})"
+            );
+        }
+        Ok(probe.is_ok())
     }
 
     /// Returns a member whose state is current, and its first page. It prefers a follower.

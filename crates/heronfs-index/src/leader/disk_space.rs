@@ -38,6 +38,7 @@ fn get_required_level(request: &IndexRequest) -> AcceptedWrites {
         Mutation::SetRetention(_)
         | Mutation::ReleaseSpace { .. }
         | Mutation::ConfirmRecovery
+        | Mutation::RetainExported { .. }
         | Mutation::Grant { .. }
         | Mutation::GrantOwnership { .. }
         | Mutation::DeleteSnapshot { .. }

@@ -61,7 +61,7 @@ pub(super) fn apply_commands(
     for (entry, index) in entries.iter().zip(first_index..) {
         if !entry.is_configuration && !entry.data.is_empty() {
             let command = Command::decode(&entry.data)?;
-            let (response, Effects { grant_removals, changes }) =
+            let (response, Effects { grant_removals, changes, .. }) =
                 namespace.apply_with_effects(transaction, &command)?;
             results.push(Applied::Command { index, response, changes });
             results.extend(grant_removals.into_iter().map(Applied::GrantRemoval));

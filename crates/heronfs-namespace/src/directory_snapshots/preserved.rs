@@ -4,7 +4,8 @@
 //! snapshots. One snapshot that shows it *owns* it. The deletion of that one passes it to another, or
 //! releases it.
 
-use std::collections::BTreeSet;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 
 use heronfs_proto::index::{Entry, SnapshotId, VersionId};
 use serde::{Deserialize, Serialize};
@@ -30,6 +31,28 @@ pub(crate) struct Lifetime {
 impl Lifetime {
     fn intersect(self, other: Self) -> Self {
         Self { after: self.after.max(other.after), last: self.last.min(other.last) }
+    }
+}
+
+/// The snapshots among which one query searches, and its results so far.
+pub(super) struct Selection {
+    snapshot_ids: BTreeSet<SnapshotId>,
+    /// By directory and the ends of a narrowed lifetime.
+    results: RefCell<BTreeMap<(VersionId, SnapshotId, SnapshotId), Option<SnapshotId>>>,
+}
+
+impl Selection {
+    pub(super) fn new(snapshot_ids: BTreeSet<SnapshotId>) -> Self {
+        Self { snapshot_ids, results: RefCell::default() }
+    }
+
+    /// Returns the shortest lifetime with the same selected snapshots as `lifetime`, which is not empty.
+    fn narrow_lifetime(&self, lifetime: Lifetime) -> Option<Lifetime> {
+        let selected = self.snapshot_ids.range(SnapshotId(lifetime.after.0 + 1)..=lifetime.last);
+        Some(Lifetime {
+            after: SnapshotId(selected.clone().next()?.0 - 1),
+            last: *selected.last()?,
+        })
     }
 }
 
@@ -75,7 +98,7 @@ impl<T: Table> State<T> {
         Ok(self.scan(prefix, &start_after.bytes)?.map(|item| Ok(item?.1)))
     }
 
-    /// Returns a snapshot of `lifetime` that `is_accepted` and that shows `directory`, which was then
+    /// Returns a snapshot of `lifetime` that is in `selection`, if there is one, and shows `directory`, which was then
     /// its root or below that. It prefers new ones, because old ones are deleted first.
     ///
     /// It follows each parent that `directory` has had during `lifetime`. A state of a directory that
@@ -84,11 +107,31 @@ impl<T: Table> State<T> {
         &self,
         directory: VersionId,
         lifetime: Lifetime,
-        is_accepted: &impl Fn(SnapshotId) -> bool,
+        selection: Option<&Selection>,
     ) -> Result<Option<SnapshotId>, StorageError> {
         if lifetime.after >= lifetime.last {
             return Ok(None);
         }
+        let Some(selection) = selection else {
+            return self.search_ancestors(directory, lifetime, None);
+        };
+        let Some(lifetime) = selection.narrow_lifetime(lifetime) else { return Ok(None) };
+        let key = (directory, lifetime.after, lifetime.last);
+        if let Some(&result) = selection.results.borrow().get(&key) {
+            return Ok(result);
+        }
+        let result = self.search_ancestors(directory, lifetime, Some(selection))?;
+        selection.results.borrow_mut().insert(key, result);
+        Ok(result)
+    }
+
+    fn search_ancestors(
+        &self,
+        directory: VersionId,
+        lifetime: Lifetime,
+        selection: Option<&Selection>,
+    ) -> Result<Option<SnapshotId>, StorageError> {
+        let is_accepted = |id| selection.is_none_or(|it| it.snapshot_ids.contains(&id));
         let end = SnapshotId(lifetime.last.0 + 1);
         for snapshot_id in self.scan_states(keys::root_snapshots(directory), end)? {
             match snapshot_id? {
@@ -100,7 +143,7 @@ impl<T: Table> State<T> {
         if let Some((parent, _)) = self.get(&crate::keys::directory_name(directory))? {
             let after = self.get_required(&crate::keys::node(directory))?.stamp;
             let shared = lifetime.intersect(Lifetime { after, ..lifetime });
-            if let found @ Some(_) = self.find_covering_snapshot(parent, shared, is_accepted)? {
+            if let found @ Some(_) = self.find_covering_snapshot(parent, shared, selection)? {
                 return Ok(found);
             }
             if after <= lifetime.after {
@@ -113,9 +156,7 @@ impl<T: Table> State<T> {
                 break;
             }
             let shared = lifetime.intersect(name.lifetime);
-            if let found @ Some(_) =
-                self.find_covering_snapshot(name.parent, shared, is_accepted)?
-            {
+            if let found @ Some(_) = self.find_covering_snapshot(name.parent, shared, selection)? {
                 return Ok(found);
             }
         }
@@ -138,7 +179,7 @@ impl WritableState<'_> {
         let node = node.ok_or(StorageError::Inconsistent("a changed entry has no name"))?;
         let lifetime = Lifetime { after: node.stamp, last: self.header.snapshots.latest };
         let ((parent, name), entry) = (location.split_name()?, node.entry);
-        let Some(owner) = self.find_covering_snapshot(parent, lifetime, &|_| true)? else {
+        let Some(owner) = self.find_covering_snapshot(parent, lifetime, None)? else {
             return Ok(());
         };
         let name = [name, if entry.is_directory() { "/" } else { "" }].concat();
@@ -164,9 +205,7 @@ impl WritableState<'_> {
             };
             self.delete(owner_key)?;
             let entry = self.get_required(&name.build_key())?.entry;
-            if let Some(owner) =
-                self.find_covering_snapshot(name.parent, name.lifetime, &|_| true)?
-            {
+            if let Some(owner) = self.find_covering_snapshot(name.parent, name.lifetime, None)? {
                 self.put(name.build_owner_key(owner, &entry), &name)?;
                 continue;
             }

@@ -13,7 +13,7 @@ use heronfs_proto::index::{
 use heronfs_proto::path::{MAX_PATH_DEPTH, VolumePath};
 
 use super::keys::{self, append_stamp};
-use super::preserved::PreservedEntry;
+use super::preserved::{PreservedEntry, Selection};
 use super::{FIRST_RANGE_NUMBER, SnapshotRecord};
 use crate::children::split_child_key;
 use crate::error::{Result, StorageError};
@@ -354,14 +354,19 @@ impl<T: Table> State<T> {
                 snapshots.insert(record.snapshot_id, record);
             }
         }
+        let selection = Selection::new(snapshots.keys().copied().collect());
+        self.renew_read_budget();
         let start_after = start_after.map_or(&[][..], |cursor| &cursor.0);
         let mut records = self.scan(keys::all_preserved_entries(), start_after)?;
         while !snapshots.is_empty()
             && !page.is_truncated()
             && let Some((key, preserved)) = records.next().transpose()?
         {
-            let item = self.describe_preserved_file(&key, preserved, &snapshots)?;
+            let item = self.describe_preserved_file(&key, preserved, &snapshots, &selection)?;
             page.push_optional(VersionCursor(key.bytes), item);
+            if self.has_spent_read_budget() {
+                page.truncate();
+            }
         }
         Ok(page.finish())
     }
@@ -371,21 +376,22 @@ impl<T: Table> State<T> {
         key: &Key<PreservedEntry>,
         PreservedEntry { entry, lifetime }: PreservedEntry,
         snapshots: &BTreeMap<SnapshotId, SnapshotRecord>,
+        selection: &Selection,
     ) -> Result<Option<ListedEntry>> {
-        let is_accepted = |snapshot_id| snapshots.contains_key(&snapshot_id);
         let (parent, name) = split_preserved_key(key)?;
         let current = self.find_version(entry.version)?.filter(|it| it.get_retirement().is_none());
         if !entry.is_file() || current.is_some() {
             return Ok(None);
         }
-        let Some(snapshot_id) = self.find_covering_snapshot(parent, lifetime, &is_accepted)? else {
+        let Some(snapshot_id) = self.find_covering_snapshot(parent, lifetime, Some(selection))?
+        else {
             return Ok(None);
         };
         // A rename or new attributes preserve a version again. Its oldest state stands for all.
         for earlier in self.scan_states(keys::preserved_names(entry.version), lifetime.after)? {
             let earlier = earlier?;
             if self
-                .find_covering_snapshot(earlier.parent, earlier.lifetime, &is_accepted)?
+                .find_covering_snapshot(earlier.parent, earlier.lifetime, Some(selection))?
                 .is_some()
             {
                 return Ok(None);

@@ -80,6 +80,30 @@ fn superseded_version_is_readable_for_the_forced_retention() {
 }
 
 #[test]
+fn implicit_commit_that_an_export_lists_is_retained_like_any_other() {
+    for is_replaced_first in [false, true] {
+        let mut group = Group::create_volume();
+        group.apply_mutation(Mutation::SetQuota(Some(400))).unwrap();
+        let earlier = commit_open_file(&mut group, 1, true).unwrap();
+        let exported = commit_open_file(&mut group, 1, true).unwrap();
+        let sequence = group.get_volume_info().sequence;
+        if is_replaced_first {
+            commit_open_file(&mut group, 1, true).unwrap();
+        }
+        group.apply_mutation(Mutation::RetainExported { sequence }).unwrap();
+        let later = [(); 8].map(|()| commit_open_file(&mut group, 1, true).unwrap());
+        group.advance_time(2 * MIN_FORCED_RETENTION);
+        let statuses =
+            [&earlier, &exported, &later[0]].map(|it| group.get_blob_status(it.blobs[0].blob_id));
+        assert_eq!(statuses, [BlobStatus::Dead, BlobStatus::Live, BlobStatus::Dead]);
+        assert_eq!(list_retained_versions(&group)[0], exported.version);
+        group.apply_mutation(Mutation::SetRetention(Duration::ZERO)).unwrap();
+        group.run_maintenance();
+        assert_eq!(group.get_usage().stored_bytes, 100);
+    }
+}
+
+#[test]
 fn superseded_versions_use_at_most_the_size_of_the_quota() {
     let mut group = Group::create_volume();
     group.apply_mutation(Mutation::SetQuota(Some(250))).unwrap();

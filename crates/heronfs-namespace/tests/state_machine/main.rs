@@ -21,3 +21,4 @@ mod splice;
 mod storage;
 mod striping;
 mod tree;
+mod work_budgets;

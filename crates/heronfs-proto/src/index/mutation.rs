@@ -299,6 +299,10 @@ pub enum Mutation {
     ReserveAllNames { directory: VolumePath, reservation_id: ReservationId },
     /// Ends a `ReserveAllNames`. If it has ended, the error is `AlreadyExists`. From feature level 3.
     ReleaseAllNames { directory: VolumePath, reservation_id: ReservationId },
+
+    /// Gives the whole retention to each implicit commit that has been current since the state `sequence`,
+    /// which an export has. Administrators only. From feature level 4.
+    RetainExported { sequence: u64 },
 }
 
 impl Mutation {

@@ -8,7 +8,10 @@ use age::x25519::Identity;
 use heronfs_client::ExportReader;
 use heronfs_proto::BlobId;
 use heronfs_proto::consensus::{GroupRequest, ImportPage, RecordPage};
-use heronfs_proto::index::{BlobStatus, Query, Reply};
+use heronfs_proto::index::{
+    BlobStatus, Destination, Mutation, OpenFileCommit, OpenFileId, Query, Reply,
+};
+use heronfs_proto::path::{Name, VolumePath};
 use tokio::runtime::Runtime;
 
 use crate::access_control::{DENIED, create_user, run_as};
@@ -344,6 +347,24 @@ fn imported_root_index_enforces_its_revocations() {
     import_index(&cluster, "/", "root.age").expect_success();
     import_index(&cluster, "data", "data.age").expect_success();
     run_as(&cluster, "helga", &["ls", "/data"]).expect_failure(DENIED, "revoked");
+}
+
+#[test]
+fn export_makes_the_implicit_commit_of_an_open_file_a_retained_version() {
+    let (cluster, runtime) = (TestCluster::start(3), Runtime::new().unwrap());
+    let (client, volume) =
+        (create_admin_client(&cluster, &runtime), "data".parse::<Name>().unwrap());
+    let commit_open_file = || {
+        let open_file = Some(OpenFileCommit { open_file_id: OpenFileId(1), is_implicit: true });
+        let destination = Destination { open_file, .."file".parse::<VolumePath>().unwrap().into() };
+        let (content, attributes) = Default::default();
+        let commit = Mutation::Commit { destination, content, attributes };
+        runtime.block_on(client.mutate(&volume, commit)).unwrap();
+    };
+    (0..3).for_each(|_| commit_open_file());
+    export_indexes(&cluster);
+    (0..3).for_each(|_| commit_open_file());
+    assert_eq!(cluster.run(&["versions", "/data/file", "--json"]).expect_json_lines().len(), 2);
 }
 
 #[test]
