@@ -49,7 +49,9 @@ pub trait IndexFile: StorageBackend {
     fn prefetch_bytes(&self, byte_range: Range<u64>);
     /// Sets disk space aside for later writes, and returns those for which there is enough.
     fn reserve_space(&self) -> io::Result<AcceptedWrites>;
-    /// Calls `operation` once. It waits for the disk, so the service must not wait for this thread.
+    /// Returns the bytes that can be written until [`Self::reserve_space`] refuses some writes.
+    fn count_spare_bytes(&self) -> io::Result<u64>;
+    /// Calls `operation` once. It waits for the disk or computes for long, so the service must not wait for this thread.
     fn run_blocking(&self, operation: &mut dyn FnMut());
 }
 

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use heronfs_proto::consensus::{
-    Availability, ConsensusMessage, DiskState, GroupResponse, MemberId, MessageBody,
+    AcceptedWrites, Availability, ConsensusMessage, DiskState, GroupResponse, MemberId, MessageBody,
 };
 use heronfs_proto::control::Response;
 use heronfs_proto::index::UnixTime;
@@ -114,6 +114,8 @@ pub(crate) struct Context<'a> {
     /// The value of [`ConsensusMessage::epochs`].
     pub(crate) epochs: Vec<u64>,
     pub(crate) ancestry: Ancestry,
+    /// Whether the group has grown too much for the space that is left to the others.
+    pub(crate) exceeds_disk_share: bool,
     /// The earliest deadline that was registered.
     pub(crate) next_deadline: Option<BootTime>,
     /// Whether the group must advance again after the next sync.
@@ -131,6 +133,7 @@ impl<'a> Context<'a> {
             member_id,
             epochs: Vec::new(),
             ancestry: Ancestry::default(),
+            exceeds_disk_share: false,
             next_deadline: None,
             awaits_sync: false,
         }
@@ -158,7 +161,11 @@ impl<'a> Context<'a> {
     }
 
     pub(crate) fn get_disk_state(&self) -> DiskState {
-        self.host.disk.get_state(self.now)
+        let mut state = self.host.disk.get_state(self.now);
+        if self.exceeds_disk_share {
+            state.accepted_writes = state.accepted_writes.min(AcceptedWrites::Removals);
+        }
+        state
     }
 
     /// Returns whether the sync `sync_number` has finished, and registers the wait if not.

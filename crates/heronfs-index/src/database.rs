@@ -10,10 +10,12 @@
 mod crash_tests;
 mod discarded_tables;
 mod jobs;
+mod pacer;
 mod syncs;
 mod write_ahead_log;
 
 use std::cell::{Cell, OnceCell, RefCell};
+use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::ops::Range;
 use std::sync::Arc;
@@ -29,6 +31,7 @@ pub(crate) use self::discarded_tables::{RawTable, TableDeletion, find_discarded_
 pub use self::jobs::{DatabaseJob, MAX_DATABASE_JOB_COUNT};
 pub(crate) use self::jobs::{FinishedJob, JobKind, Pending};
 use self::jobs::{JobQueue, Operation, SharedHandle, run_operations};
+pub(crate) use self::pacer::Pacer;
 pub(crate) use self::syncs::SyncNumber;
 use self::syncs::{OnLogDefect, Syncs, replay_log};
 use crate::IndexStorage;
@@ -101,11 +104,11 @@ pub(crate) fn read_without_writes<T>(
     read(&handle.begin_read().map_err(convert_error)?)
 }
 
-/// Returns whether the existing state file in `storage` has the log of any group. No frame changes that.
-pub(crate) fn has_group_log(storage: &dyn IndexStorage) -> StorageResult<bool> {
+/// Returns the groups whose logs the existing state file in `storage` has. No frame changes that.
+pub(crate) fn list_group_logs(storage: &dyn IndexStorage) -> StorageResult<BTreeSet<VolumeId>> {
     let (handle, _) = open_without_writes(storage)?;
     let stores = Store::load_all(&handle.begin_read().map_err(convert_error)?)?;
-    Ok(stores.iter().any(Store::has_log))
+    Ok(stores.iter().filter(|store| store.has_log()).map(|store| store.record().group_id).collect())
 }
 
 /// Stores the usable frames of the log in the state file of `storage`, which then needs no log. Returns

@@ -53,8 +53,8 @@ enum JobResult {
     Scrub(ScrubResult),
 }
 
-/// The number of fsyncs, and the writes for which space is left.
-type WriteResult = io::Result<(u32, AcceptedWrites)>;
+/// The number of fsyncs, the writes for which space is left, and the spare bytes.
+type WriteResult = io::Result<(u32, (AcceptedWrites, u64))>;
 
 /// The offset of the next step, or `None` at the end of the file.
 pub(crate) type ScrubResult = io::Result<Option<u64>>;
@@ -111,6 +111,8 @@ pub(crate) struct DiskScheduler {
     /// Since when every flush has failed for lack of space.
     full_since: Option<BootTime>,
     accepted_writes: AcceptedWrites,
+    /// See [`crate::IndexFile::count_spare_bytes`].
+    pub(crate) spare_bytes: Option<u64>,
     next_space_check: Option<BootTime>,
     latencies: VecDeque<Duration>,
     median_latency: Duration,
@@ -204,7 +206,8 @@ impl DiskScheduler {
         let result = job.result.lock().take().expect("only `DiskJob::run` ends a job");
         (self.full_since, self.accepted_writes) = match result {
             JobResult::Scrub(result) => return Ok(Some(result)),
-            JobResult::Frame(Ok((sync_count, accepted_writes))) => {
+            JobResult::Frame(Ok((sync_count, (accepted_writes, spare_bytes)))) => {
+                self.spare_bytes = Some(spare_bytes);
                 database.finish_frame(now);
                 duration.checked_div(sync_count).into_iter().for_each(|it| self.record_latency(it));
                 if self.is_full() {
@@ -216,7 +219,8 @@ impl DiskScheduler {
                 database.abandon_frame();
                 return Ok(None);
             }
-            JobResult::Flush(Ok((sync_count, accepted_writes))) => {
+            JobResult::Flush(Ok((sync_count, (accepted_writes, spare_bytes)))) => {
+                self.spare_bytes = Some(spare_bytes);
                 database.finish_flush(now);
                 let latency = duration.checked_div(sync_count).filter(|_| !self.is_in_background);
                 latency.into_iter().for_each(|it| self.record_latency(it));

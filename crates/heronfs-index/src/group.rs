@@ -3,6 +3,7 @@
 mod administration;
 mod backup;
 mod deletion;
+mod growth;
 mod kept_copy;
 mod lifecycle;
 mod messages;
@@ -20,6 +21,7 @@ use heronfs_proto::{BootTime, Contact, Identity, PeerId, Revocations, VolumeId};
 
 use self::administration::PendingFounderReservation;
 use self::backup::Transfer;
+use self::growth::Growth;
 use crate::context::{Context, Host, Sender};
 use crate::database::StorageResult;
 use crate::history::EarlyPoll;
@@ -66,6 +68,7 @@ pub(crate) struct Group {
     last_deletion_check: BootTime,
     next_copy_check: BootTime,
     published_revocations: Revocations,
+    growth: Growth,
     /// The last status that was output.
     hosting: Option<HostedGroup>,
 }
@@ -92,6 +95,7 @@ impl Group {
             last_deletion_check: host.now,
             next_copy_check: host.now,
             published_revocations: Revocations::default(),
+            growth: Growth::default(),
             hosting: None,
         }
     }
@@ -100,6 +104,8 @@ impl Group {
         let mut context = Context::new(host, self.id, self.member_id);
         context.epochs = self.store().epochs().to_vec();
         context.ancestry = self.store().ancestry().clone();
+        let spare_bytes = context.host.disk.spare_bytes.unwrap_or(u64::MAX);
+        context.exceeds_disk_share = self.growth.exceeds_share(context.now, spare_bytes);
         context
     }
 
@@ -261,6 +267,7 @@ impl Group {
                     leader.proposals.record_response(context.now, index, response, changes);
                 }
                 (Applied::Command { .. }, None) => {}
+                (Applied::Growth(byte_count), _) => self.growth.add_bytes(context.now, byte_count),
                 (Applied::GrantRemoval(removal), _) => {
                     let revocations =
                         Revocations { grant_removals: vec![removal], ..Revocations::default() };

@@ -21,7 +21,7 @@ use self::closed_replies::ClosedReplies;
 use crate::ReplyToken;
 use crate::context::{Context, Host};
 use crate::instance::Instance;
-use crate::store::PendingRead;
+use crate::store::{PendingRead, answer_query};
 
 /// A request is answered with an error after this long.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -297,11 +297,15 @@ impl Requests {
                 IndexRequest::Query { query, .. } => (pending.identity.clone(), query.clone()),
                 _ => unreachable!("only a query is queued as a read"),
             }));
+            let is_long = queries.iter().any(|(_, query)| is_long_query(query));
+            let pacer = context.host.database.create_pacer().with_long_steps(is_long);
             let responses = store.read_state(&context.host.database, move |it, namespace| {
-                queries
-                    .iter()
-                    .map(|(identity, query)| namespace.query(it, identity, query))
-                    .collect()
+                let mut responses = Vec::new();
+                pacer.run_steps(&queries, |(identity, query)| {
+                    responses.push(answer_query(it, namespace, identity, query)?);
+                    Ok(())
+                })?;
+                Ok(responses)
             });
             self.batches.push(QueryBatch { reads, responses });
         }
@@ -394,5 +398,15 @@ impl Requests {
             context.send(leader, MessageBody::ReadIndexRequest { token });
         }
         context.wake_at(self.next_read_retry);
+    }
+}
+
+/// Returns whether `query` can read thousands of snapshots, or hundreds of entries with 10,000 blobs.
+fn is_long_query(query: &Query) -> bool {
+    match query {
+        Query::ListPreservedFiles { .. } | Query::ListSnapshots { .. } => true,
+        Query::GetVersionStatuses(versions) => versions.len() > MAX_BATCH_LENGTH,
+        Query::GetNodePaths(node_ids) => node_ids.len() > MAX_BATCH_LENGTH,
+        _ => false,
     }
 }

@@ -26,7 +26,7 @@ use redb::ReadTransaction;
 use serde::{Deserialize, Serialize};
 
 use self::applied_state::apply_commands;
-pub(crate) use self::applied_state::{Applied, StateSummary};
+pub(crate) use self::applied_state::{Applied, StateSummary, answer_query};
 use self::archive::{Archive, measure_prefix};
 pub(crate) use self::archive::{ArchiveLimits, has_expired};
 pub(crate) use self::changes::{Change, replay_changes};
@@ -555,12 +555,12 @@ impl Store {
         let get_entry = |index| self.log.get_entry(index).expect("a committed entry is in the log");
         let entries = Vec::from_iter((first_index..=last_index).map(get_entry).cloned());
         let configurations = self.record.advance_applied_position(&entries)?;
-        let record = self.record.clone();
+        let (record, pacer) = (self.record.clone(), database.create_pacer());
         self.pending_results.push_back(database.write_unsynced(
             self.get_key(),
             move |transaction| {
                 tables::write_record(transaction, &record)?;
-                apply_commands(transaction, &record.get_namespace(), first_index, &entries)
+                apply_commands(transaction, &record.get_namespace(), first_index, &entries, pacer)
             },
         )?);
         let summary = self.request_summary(database, self.get_namespace(), last_index);

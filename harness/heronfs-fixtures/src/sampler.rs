@@ -4,7 +4,7 @@
 //! values that use their type's full width, so that moving or narrowing a field is noticed.
 
 use std::any::type_name;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use heronfs_proto::ChunkSize;
 use serde::de::value::{Error, U32Deserializer};
@@ -23,13 +23,27 @@ pub(crate) fn generate_samples<T: DeserializeOwned>(is_possible: fn(&str, &str) 
         enum_count: 0,
         value_count: 0,
         field_name: "",
+        byte_lengths: BTreeMap::new(),
     };
     let mut samples = Vec::new();
     while let Some(choices) = sampler.pending_choices.pop_front() {
-        (sampler.choices, sampler.enum_count, sampler.value_count) = (choices, 0, 0);
-        samples.push(T::deserialize(&mut sampler).unwrap_or_else(|error| {
-            panic!("the sampler has no valid value for field {:?}: {error}", sampler.field_name)
-        }));
+        (sampler.choices, sampler.enum_count, sampler.value_count) = (choices.clone(), 0, 0);
+        let error = match T::deserialize(&mut sampler) {
+            Ok(sample) => {
+                samples.push(sample);
+                continue;
+            }
+            Err(error) => error,
+        };
+        // In postbag, an ID and a hash are byte strings of a fixed length.
+        let length = sampler.byte_lengths.entry(sampler.field_name).or_insert(8);
+        *length *= 2;
+        assert!(
+            *length <= 32,
+            "the sampler has no valid value for field {:?}: {error}",
+            sampler.field_name
+        );
+        sampler.pending_choices.push_front(choices);
     }
     samples
 }
@@ -44,6 +58,8 @@ struct Sampler {
     enum_count: usize,
     value_count: u8,
     field_name: &'static str,
+    /// The length of the byte string of each field that does not accept 2 bytes.
+    byte_lengths: BTreeMap<&'static str, usize>,
 }
 
 impl Sampler {
@@ -89,8 +105,15 @@ impl<'de> Deserializer<'de> for &mut Sampler {
         deserialize_i64 => visit_i64(|number| i64::from(number) << 56),
         deserialize_str => visit_string(|number| format!("text{number}")),
         deserialize_string => visit_string(|number| format!("text{number}")),
-        deserialize_bytes => visit_byte_buf(|number| vec![number; 2]),
-        deserialize_byte_buf => visit_byte_buf(|number| vec![number; 2]),
+    }
+
+    fn deserialize_bytes<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        let length = self.byte_lengths.get(self.field_name).copied().unwrap_or(2);
+        visitor.visit_byte_buf(vec![self.take_number(); length])
+    }
+
+    fn deserialize_byte_buf<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        self.deserialize_bytes(visitor)
     }
 
     serde::forward_to_deserialize_any! {

@@ -106,8 +106,9 @@ impl ChecksummedBackend {
         self.file.check_path()
     }
 
-    pub(crate) fn reserve_space(&self) -> io::Result<AcceptedWrites> {
-        self.file.reserve_space()
+    /// Returns the results of [`IndexFile::reserve_space`] and [`IndexFile::count_spare_bytes`].
+    pub(crate) fn reserve_space(&self) -> io::Result<(AcceptedWrites, u64)> {
+        Ok((self.file.reserve_space()?, self.file.count_spare_bytes()?))
     }
 
     /// Reads up to `byte_count` bytes at `offset` from the disk, and verifies them. Both values are

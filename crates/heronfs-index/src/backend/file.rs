@@ -14,7 +14,7 @@ use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 
 use super::reserve::{Reserve, STEP_BYTES};
 use super::{IndexFile, IndexStorage, is_out_of_space};
-use crate::database::has_group_log;
+use crate::database::list_group_logs;
 
 pub(super) fn open_private_file(path: &Path) -> io::Result<File> {
     OpenOptions::new().mode(0o600).read(true).write(true).create(true).truncate(false).open(path)
@@ -61,6 +61,22 @@ impl FileStorage {
         ["corrupt", "corrupt-wal"].map(|extension| self.path.with_extension(extension))
     }
 
+    /// Renames the discarded files to the first free `index.corrupt.N` and `index.corrupt-wal.N`.
+    fn number_discarded_files(&self) -> io::Result<()> {
+        let [state_path, log_path] = self.list_discarded_paths();
+        let mut number = 1;
+        while state_path.with_added_extension(number.to_string()).try_exists()? {
+            number += 1;
+        }
+        for path in [log_path, state_path] {
+            match fs::rename(&path, path.with_added_extension(number.to_string())) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                result => result?,
+            }
+        }
+        Ok(())
+    }
+
     fn wrap_file(&self, file: File) -> Box<dyn IndexFile> {
         let reserve = Arc::new(Reserve::new(self.path.with_extension("reserve")));
         let Self { path, run_blocking } = self.clone();
@@ -83,11 +99,19 @@ impl IndexStorage for FileStorage {
     }
 
     /// Keeps the latest corrupt files beside the database, for diagnosis and [`Self::salvage`]. Those may
-    /// be the only copy of an index, so a database that stores none does not replace them.
+    /// be the only copy of an index, so a database that stores none does not replace them, and they get a
+    /// number if it may lack one of their groups.
     fn discard(&self) -> io::Result<()> {
         let [state_path, log_path] = self.list_discarded_paths();
-        if state_path.exists() && matches!(has_group_log(self), Ok(false)) {
-            return fs::remove_file(&self.path);
+        if state_path.try_exists()? {
+            let group_ids = list_group_logs(self).ok();
+            if group_ids.as_ref().is_some_and(|ids| ids.is_empty()) {
+                return fs::remove_file(&self.path);
+            }
+            let earlier_ids = list_group_logs(&Self::new(&state_path)).unwrap_or_default();
+            if !earlier_ids.is_subset(&group_ids.unwrap_or_default()) {
+                self.number_discarded_files()?;
+            }
         }
         fs::rename(&self.path, state_path)?;
         // There may be no log, and one that remains belongs to no state file.
@@ -133,6 +157,10 @@ impl IndexFile for DatabaseFile {
 
     fn reserve_space(&self) -> io::Result<AcceptedWrites> {
         self.reserve.resize_for(&self.file)
+    }
+
+    fn count_spare_bytes(&self) -> io::Result<u64> {
+        self.reserve.count_spare_bytes(&self.file)
     }
 
     fn run_blocking(&self, operation: &mut dyn FnMut()) {

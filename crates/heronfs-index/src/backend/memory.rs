@@ -84,6 +84,7 @@ const LOG_FILE: usize = 1;
 struct Disk {
     files: [File; 2],
     accepted_writes: AcceptedWrites,
+    capacity_bytes: Option<u64>,
     fails_next_sync: bool,
     /// The number of fsyncs that succeed before the power fails.
     remaining_sync_count: Option<u32>,
@@ -105,6 +106,11 @@ pub struct MemoryStorage(Arc<Mutex<Disk>>);
 impl MemoryStorage {
     fn lock(&self) -> MutexGuard<'_, Disk> {
         self.0.lock()
+    }
+
+    /// Makes the disk report the part of `capacity_bytes` that the state file does not use as spare.
+    pub fn set_capacity(&self, capacity_bytes: u64) {
+        self.lock().capacity_bytes = Some(capacity_bytes);
     }
 
     /// Discards every write since the last fsync. Call it before the service is dropped.
@@ -282,6 +288,12 @@ impl IndexFile for Handle {
 
     fn reserve_space(&self) -> io::Result<AcceptedWrites> {
         Ok(self.lock()?.accepted_writes)
+    }
+
+    fn count_spare_bytes(&self) -> io::Result<u64> {
+        let disk = self.lock()?;
+        let used_bytes = disk.files[STATE_FILE].current.pages.len() * PAGE_BYTES;
+        Ok(disk.capacity_bytes.map_or(u64::MAX, |it| it.saturating_sub(used_bytes as u64)))
     }
 
     fn run_blocking(&self, operation: &mut dyn FnMut()) {

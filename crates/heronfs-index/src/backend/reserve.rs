@@ -82,6 +82,16 @@ impl Reserve {
         })
     }
 
+    /// Returns by how much the reserve and the free space exceed what every kind of write needs.
+    pub(super) fn count_spare_bytes(&self, database: &File) -> io::Result<u64> {
+        let reserved_bytes = match *self.reached_bytes.lock() {
+            0 => self.path.metadata().map_or(0, |metadata| metadata.len()),
+            reached_bytes => reached_bytes,
+        };
+        let required_bytes = compute_target_bytes(count_allocated_bytes(database)?) / 2;
+        Ok((reserved_bytes + count_free_bytes(database)?).saturating_sub(required_bytes))
+    }
+
     /// Returns the size of the reserve, which is less than `target_bytes` if space is short.
     fn resize_file(&self, target_bytes: u64) -> io::Result<u64> {
         let file = open_private_file(&self.path)?;

@@ -9,7 +9,7 @@ use heronfs_namespace::StorageError;
 
 use super::file::{LOG_EXTENSION, sync_parent_directory};
 use super::{FileStorage, IndexStorage};
-use crate::database::{has_group_log, merge_log_prefix};
+use crate::database::{list_group_logs, merge_log_prefix};
 
 /// Why [`FileStorage::salvage`] has changed nothing.
 #[derive(Debug, thiserror::Error)]
@@ -40,7 +40,9 @@ impl FileStorage {
             return Err(SalvageError::NothingDiscarded(state_path));
         }
         if self.exists()
-            && has_group_log(self).map_err(|it| SalvageError::Storage(self.path.clone(), it))?
+            && !list_group_logs(self)
+                .map_err(|it| SalvageError::Storage(self.path.clone(), it))?
+                .is_empty()
         {
             return Err(SalvageError::IndexExists(self.path.clone()));
         }
@@ -83,8 +85,13 @@ impl FileStorage {
 
 #[cfg(test)]
 mod tests {
+    use heronfs_namespace::Genesis;
+    use heronfs_proto::consensus::{Configuration, LogPosition};
+    use heronfs_proto::{ChunkSize, VolumeId};
+
     use super::*;
     use crate::database::Database;
+    use crate::store::Store;
 
     #[test]
     fn database_without_an_index_does_not_replace_a_discarded_one() {
@@ -98,6 +105,30 @@ mod tests {
             storage.discard().unwrap();
             assert!(fs::read(&discarded_path).unwrap() == content.as_bytes());
             assert!(!storage.exists());
+        }
+    }
+
+    #[test]
+    fn discarded_database_is_kept_unless_the_next_one_has_all_of_its_groups() {
+        let directory = tempfile::tempdir().unwrap();
+        let storage = FileStorage::new(directory.path().join("index.redb"));
+        let list_logs = |name| list_group_logs(&FileStorage::new(directory.path().join(name))).ok();
+        for (names, kept_count) in [(&["a"][..], None), (&["a", "b"], None), (&["a"], Some(2))] {
+            let database = Database::new(Box::new(storage.clone()));
+            for name in names {
+                let (name, volume_id) = (name.parse().unwrap(), VolumeId::new(name, 1));
+                let genesis = Genesis::Volume { name, volume_id, chunk_size: ChunkSize::MIN };
+                let position = LogPosition { term: 1, index: 1 };
+                database.reservations.borrow_mut().push(volume_id);
+                let configuration = Configuration { position, ..Configuration::default() };
+                Store::new(volume_id)
+                    .write_genesis(&database, genesis, None, configuration)
+                    .unwrap();
+            }
+            drop(database);
+            storage.discard().unwrap();
+            assert_eq!(list_logs("index.corrupt").unwrap().len(), names.len());
+            assert_eq!(list_logs("index.corrupt.1").map(|ids| ids.len()), kept_count);
         }
     }
 

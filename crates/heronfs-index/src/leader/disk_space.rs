@@ -2,11 +2,16 @@
 
 use heronfs_proto::consensus::AcceptedWrites;
 use heronfs_proto::enrollment::EnrollmentMutation;
-use heronfs_proto::index::{Condition, IndexError, IndexRequest, Mutation, UploadRequest};
+use heronfs_proto::index::{
+    Condition, IndexError, IndexRequest, Mutation, RemoveMode, UploadRequest,
+};
 
 use super::followers::{Followers, is_write_quorum};
 use crate::context::Context;
 use crate::node::RaftNode;
+
+/// The number of entries that one command of a recursive removal takes.
+const TREE_ENTRY_COUNT: usize = 1024;
 
 /// Returns the writes that enough voters can store for an acknowledgement.
 pub(super) fn get_accepted_writes(
@@ -30,6 +35,25 @@ pub(super) fn describe_shortage(
         AcceptedWrites::None => "the disks of the index's voters are full or do not respond",
         _ => IndexError::FULL_DISKS_CAUSE,
     })
+}
+
+/// Returns the number of entries for which `request` can add records.
+pub(super) fn estimate_entry_count(request: &IndexRequest) -> usize {
+    let IndexRequest::Mutate { mutations, .. } = request else { return 0 };
+    let is_tree =
+        |it: &Mutation| matches!(it, Mutation::Remove { mode: RemoveMode::Recursive, .. });
+    match get_required_level(request) {
+        AcceptedWrites::None => 0,
+        // The mutations of a batch share one work budget.
+        _ if mutations.iter().any(is_tree) => TREE_ENTRY_COUNT,
+        _ => mutations.len(),
+    }
+}
+
+/// Returns the [`estimate_entry_count`] of the unanswered writes from which no other is proposed. A
+/// voter reports its space only after it has stored their effects, so they must fit in its margin.
+pub(super) fn get_max_pending_entry_count(accepted_writes: AcceptedWrites) -> usize {
+    if accepted_writes == AcceptedWrites::All { 4 * TREE_ENTRY_COUNT } else { TREE_ENTRY_COUNT }
 }
 
 fn get_required_level(request: &IndexRequest) -> AcceptedWrites {

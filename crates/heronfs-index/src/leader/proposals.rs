@@ -10,13 +10,15 @@ use heronfs_proto::{BootTime, FeatureLevel, Identity};
 
 use super::clock::Clock;
 use super::directory_leases::{Clearance, DirectoryLeases, HolderKey, WriteCheck};
-use super::disk_space::{describe_shortage, get_accepted_writes};
+use super::disk_space::{
+    describe_shortage, estimate_entry_count, get_accepted_writes, get_max_pending_entry_count,
+};
 use super::followers::{Followers, has_enough_peers, is_write_quorum};
 use super::name_leases::{NameChange, NameLeases, list_name_changes};
 use super::three_voters::find_blocking_voter;
 use crate::context::{Context, Sender};
 use crate::node::RaftNode;
-use crate::store::PendingRead;
+use crate::store::{PendingRead, answer_query};
 
 /// A write is refused if too few voters answer a heartbeat within this time.
 const ADMISSION_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -95,7 +97,7 @@ impl QueuedRequest {
         let response = self.response.get_or_insert_with(|| {
             let (identity, query) = (self.identity.clone(), query.clone());
             node.store().read_state(&context.host.database, move |transaction, namespace| {
-                namespace.query(transaction, &identity, &query)
+                answer_query(transaction, namespace, &identity, &query)
             })
         });
         match response.take_value().flatten() {
@@ -135,6 +137,8 @@ impl QueuedRequest {
 #[derive(Debug)]
 struct PendingReply {
     origin: Origin,
+    /// See [`estimate_entry_count`].
+    entry_count: usize,
     deadline: BootTime,
     /// Present once the entry is applied.
     response: Option<IndexResponse>,
@@ -253,6 +257,8 @@ impl Proposals {
         if node.raft.apply_to_current_term() {
             self.answer_reads(context, node, followers);
         }
+        // These replies make room for the queued writes.
+        self.send_replies(context, node);
         if node.has_applied_current_term() {
             self.admit_requests(context, node, followers, clock);
         }
@@ -320,6 +326,8 @@ impl Proposals {
             >= MIN_VOTER_COUNT_WITHOUT_ROUND
             && is_write_quorum(node, |id| followers.is_heard_within(now, id, max_age));
         let accepted_writes = get_accepted_writes(context, node, followers);
+        let mut pending_entry_count: usize =
+            self.replies.values().flatten().map(|reply| reply.entry_count).sum();
         let mut awaits_prediction = false;
         for mut queued in std::mem::take(&mut self.queued) {
             let is_confirmed = queued.barrier.is_some_and(|barrier| {
@@ -332,7 +340,10 @@ impl Proposals {
                 queued.origin.reply(context, IndexError::Refused(reason.to_owned()).into());
                 continue;
             }
+            let entry_count = estimate_entry_count(&queued.request);
             let has_capacity = shortage.is_none()
+                && (entry_count == 0
+                    || pending_entry_count < get_max_pending_entry_count(accepted_writes))
                 && !clock.awaits_readings()
                 && node.raft.raft_log.last_index() - applied_index < MAX_UNAPPLIED_COUNT;
             // A refusal or the result of a query is a read, so it needs a round of its own.
@@ -393,8 +404,10 @@ impl Proposals {
                     (clock.propose_command(node, &command), None)
                 }
             };
+            pending_entry_count += entry_count;
             let reply = PendingReply {
                 origin,
+                entry_count,
                 deadline: now + DURABILITY_TIMEOUT,
                 response,
                 name_changes,

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::applied_state::apply_commands;
 use super::tables;
-use crate::database::StorageResult;
+use crate::database::{Pacer, StorageResult};
 
 /// A change of a group that has a record in the last checkpoint. Variants are identified by position.
 #[derive(Debug, Serialize, Deserialize)]
@@ -46,8 +46,14 @@ impl Change {
                 let entries = tables::read_entries(transaction, key, first_index..=last_index)?;
                 record.advance_applied_position(&entries)?;
                 tables::write_record(transaction, &record)?;
-                apply_commands(transaction, &record.get_namespace(), first_index, &entries)
-                    .map(drop)
+                apply_commands(
+                    transaction,
+                    &record.get_namespace(),
+                    first_index,
+                    &entries,
+                    Pacer::default(),
+                )
+                .map(drop)
             }
         }
     }

@@ -88,8 +88,10 @@ impl Store {
             copy.metadata.position = LogPosition { term: entry.term, index };
         }
         let (namespace, last_index) = (self.get_spare_namespace(), copy.metadata.position.index);
-        database
-            .write(move |it| apply_commands(it, &namespace, first_index, &entries).map(drop))?;
+        let pacer = database.create_pacer();
+        database.write(move |it| {
+            apply_commands(it, &namespace, first_index, &entries, pacer).map(drop)
+        })?;
         self.set_spare_copy(database, Some(copy))?;
         Ok(self.request_summary(database, self.get_spare_namespace(), last_index))
     }

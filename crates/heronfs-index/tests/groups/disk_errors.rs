@@ -1,11 +1,14 @@
 //! Failed fsyncs, unreadable files, and disks that are short of space.
 
 use heronfs_index::MemoryStorage;
-use heronfs_proto::consensus::AcceptedWrites;
+use heronfs_proto::VolumeId;
+use heronfs_proto::consensus::{
+    AcceptedWrites, GenesisRecord, GroupRequest, MessageBody, RaftMessageKind,
+};
 use heronfs_proto::index::{Condition, IndexError, Mutation, RemoveMode};
 
 use crate::cluster::{Cluster, seconds};
-use crate::operations::parse_path;
+use crate::operations::{build_mkdir, parse_path};
 
 #[test]
 fn write_that_is_acknowledged_after_a_failed_fsync_is_on_the_disk() {
@@ -38,12 +41,13 @@ fn database_is_rebuilt_only_if_its_read_errors_persist() {
     }
 }
 
-fn remove_entry(cluster: &mut Cluster, name: &str) -> Result<(), IndexError> {
+fn build_removal(name: &str) -> Mutation {
     let (path, condition) = (parse_path(name), Condition::default());
-    cluster.mutate(
-        0,
-        vec![Mutation::Remove { path, condition, mode: RemoveMode::Recursive, command_id: None }],
-    )
+    Mutation::Remove { path, condition, mode: RemoveMode::Recursive, command_id: None }
+}
+
+fn remove_entry(cluster: &mut Cluster, name: &str) -> Result<(), IndexError> {
+    cluster.mutate(0, vec![build_removal(name)])
 }
 
 fn assert_disks_are_full(result: Result<(), IndexError>) {
@@ -89,4 +93,53 @@ fn voters_that_can_write_nothing_acknowledge_nothing_and_still_answer_reads() {
     cluster.peers.iter().for_each(|peer| peer.storage.set_full(false));
     cluster.run_for(seconds(2));
     cluster.write(0, "c").unwrap();
+}
+
+#[test]
+fn recursive_removals_enter_the_log_only_as_fast_as_the_voters_report_their_space() {
+    for (accepted_writes, expected_count) in
+        [(AcceptedWrites::All, 4), (AcceptedWrites::Removals, 1)]
+    {
+        let mut cluster = Cluster::with_group(5, 5);
+        let (leader, names) = (cluster.list_voters()[0], ["a", "b", "c", "d", "e", "f", "g", "h"]);
+        names[1..].iter().for_each(|name| cluster.write(leader, name).unwrap());
+        cluster.peers.iter().for_each(|peer| peer.storage.set_accepted_writes(accepted_writes));
+        cluster.write(leader, names[0]).unwrap();
+        let requests =
+            names.map(|name| cluster.build_write(leader, vec![build_removal(name)]).unwrap());
+        let first_index = cluster.get_report(leader).unwrap().last_position.index;
+        cluster.latency = (seconds(1) / 100, seconds(1) / 100);
+        cluster.filter = Box::new(
+            |_, _, body| !matches!(body, MessageBody::Raft(message) if message.kind == RaftMessageKind::Append),
+        );
+        let tokens = requests.map(|request| cluster.send_request(leader, request));
+        cluster.run_for(seconds(1) / 10);
+        let last_index = cluster.get_report(leader).unwrap().last_position.index;
+        assert_eq!(last_index - first_index, expected_count);
+        cluster.heal();
+        tokens
+            .into_iter()
+            .for_each(|token| _ = cluster.wait_for_index_response(token).result.unwrap());
+        assert!(cluster.list_names(leader).is_empty());
+    }
+}
+
+#[test]
+fn volume_that_fills_the_disks_is_refused_while_others_still_have_space() {
+    const CAPACITY_BYTES: u64 = 16 << 20;
+    let mut cluster = Cluster::with_group(6, 3);
+    let other_id = VolumeId::new("other", 1);
+    (0..3).for_each(|peer| _ = cluster.call_group(peer, GroupRequest::Reserve(other_id)));
+    let voters = cluster.peers.iter().map(|peer| peer.contact).collect();
+    cluster.found_group(&GenesisRecord { volume_id: other_id, name: "other".parse().ok(), voters });
+    cluster.peers.iter().for_each(|peer| peer.storage.set_capacity(CAPACITY_BYTES));
+    // Each batch adds over 128 KiB of records.
+    let result = (0..CAPACITY_BYTES >> 17).try_for_each(|batch| {
+        let mutations = (0..250).map(|index| build_mkdir(&format!("{batch}/{index:0250}")));
+        cluster.mutate(0, mutations.collect())
+    });
+    assert_disks_are_full(result);
+    remove_entry(&mut cluster, "0").unwrap();
+    cluster.volume_id = other_id;
+    cluster.write_batches(0, 2);
 }
