@@ -2,10 +2,10 @@
 
 use heronfs_proto::control::Holder;
 use heronfs_proto::ring::PeerInfo;
-use heronfs_proto::{BootTime, ChunkBitmap, Contact, PeerId, SegmentId};
+use heronfs_proto::{BootTime, ChunkBitmap, Contact, MIN_COPIES, PeerId, SegmentId};
 use heronfs_ring::View;
 
-use crate::{ReplicaControl, rank_for_placement};
+use crate::{ReplicaControl, accepts_uploads, rank_for_placement};
 
 impl ReplicaControl {
     /// Returns the durable local chunks that are not marked for a drop.
@@ -43,13 +43,22 @@ impl ReplicaControl {
         (is_informed || !holders.is_empty()).then_some(holders)
     }
 
-    /// Answers `Subject::Placement`, or returns `None` if this peer is not a member.
+    /// Answers `Subject::Placement`, or returns `None` if this peer is not a member. A writer takes
+    /// too few peers for a lack of space, so those are followed by the leaving members that have room.
     pub fn list_placement(&self, view: &View, segment_id: SegmentId) -> Option<Vec<Contact>> {
         let key = segment_id.ring_key();
         let swarm = view.get_swarm(key)?;
         let members =
             swarm.list_members().map(|peer| (&**peer, !view.is_suspected(peer.peer_id())));
-        Some(rank_for_placement(key, self.config.parameters.chunk_size, members).collect())
+        let mut contacts =
+            Vec::from_iter(rank_for_placement(key, self.config.parameters.chunk_size, members));
+        if contacts.len() < MIN_COPIES.into() {
+            let leaving = swarm.list_members().filter(|peer| {
+                peer.leaving && accepts_uploads(peer.used_bytes, peer.capacity_bytes)
+            });
+            contacts.extend(leaving.map(|peer| peer.contact));
+        }
+        Some(contacts)
     }
 
     /// Returns whether a leaving peer may exit: every chunk that it holds has enough other copies,

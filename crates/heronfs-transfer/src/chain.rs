@@ -174,6 +174,10 @@ impl Chain {
         holders.into_iter().filter(|it| self.zones.get(&it.peer_id) == Some(zone)).count()
     }
 
+    pub(crate) fn count_candidates(&self) -> usize {
+        self.state.lock().candidates.len()
+    }
+
     pub(crate) fn target_copies(&self) -> usize {
         self.target_copies
     }

@@ -1,5 +1,7 @@
 //! The sending half of a chain, which a writer and a forwarding holder share.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -27,6 +29,9 @@ pub(crate) struct ChunkFeed {
     pub blocks: watch::Receiver<Vec<Bytes>>,
     /// The holders that the writer no longer waits for.
     pub bypasses: watch::Receiver<Vec<Bypass>>,
+    /// It is set whenever the next holder reports progress on the connection that carries the chunk,
+    /// once `blocks` is complete. Before that, it would hide a stall of the previous hop.
+    pub has_progress: Arc<AtomicBool>,
 }
 
 /// Adds `bypass` to [`ChunkFeed::bypasses`]. Returns false if it is redundant or the list is full.
@@ -108,7 +113,7 @@ async fn send_to_holder(
     pool: &HopPool,
     holder: Contact,
     header: ChunkHeader,
-    ChunkFeed { mut blocks, mut bypasses }: ChunkFeed,
+    ChunkFeed { mut blocks, mut bypasses, has_progress }: ChunkFeed,
     mut on_event: impl FnMut(HolderEvent),
 ) -> Result<(), UploadFailure> {
     if find_bypass(&bypasses.borrow(), holder.peer_id).is_some() {
@@ -147,6 +152,9 @@ async fn send_to_holder(
             Some(block) = wait_for_item(&mut blocks, block_count) => {
                 stream.send_block(block_count, block);
                 block_count += 1;
+                if block_count == total_count {
+                    stream.watch_progress(has_progress.clone());
+                }
             }
         }
     }

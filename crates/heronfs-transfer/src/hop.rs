@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::io::{self, IoSlice};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -55,8 +55,7 @@ struct Hop {
 
 struct HopState {
     next_stream_id: u64,
-    /// Receives each event of an open stream, then `None` for its end.
-    streams: HashMap<StreamId, mpsc::Sender<Option<HolderEvent>>>,
+    streams: HashMap<StreamId, StreamListener>,
     /// The callers that wait for the reply to one load query, which is then unanswered.
     load_waiters: Vec<oneshot::Sender<HolderLoad>>,
     /// Frames without a payload, which overtake blocks. Each stream has a bounded number.
@@ -68,6 +67,13 @@ struct HopState {
     last_activity: Instant,
     handshake_duration: Duration,
     is_stalled: bool,
+}
+
+struct StreamListener {
+    /// Receives each event of an open stream, then `None` for its end.
+    events: mpsc::Sender<Option<HolderEvent>>,
+    /// See [`crate::forward::ChunkFeed::has_progress`].
+    has_progress: Option<Arc<AtomicBool>>,
 }
 
 /// One chunk on one hop. Dropping it before its end cancels it.
@@ -124,7 +130,7 @@ impl HopPool {
         let stream_id = StreamId(state.next_stream_id);
         state.next_stream_id += 1;
         let (sender, receiver) = mpsc::channel(EVENT_QUEUE_LENGTH);
-        state.streams.insert(stream_id, sender);
+        state.streams.insert(stream_id, StreamListener { events: sender, has_progress: None });
         state.control_frames.push(UploadFrame::Begin(stream_id, header));
         hop.has_frames.notify_one();
         hop.has_new_stream.notify_one();
@@ -284,6 +290,9 @@ impl Hop {
                 UploadReply::Heartbeat => continue,
                 UploadReply::Progress => {
                     pool.record_progress();
+                    for flag in state.streams.values().flat_map(|it| &it.has_progress) {
+                        flag.store(true, Ordering::Relaxed);
+                    }
                     continue;
                 }
                 UploadReply::Load(load) => {
@@ -292,8 +301,10 @@ impl Hop {
                     }
                     continue;
                 }
-                UploadReply::Event(id, event) => (state.streams.get(&id).cloned(), Some(event)),
-                UploadReply::End(id) => (state.streams.remove(&id), None),
+                UploadReply::Event(id, event) => {
+                    (state.streams.get(&id).map(|it| it.events.clone()), Some(event))
+                }
+                UploadReply::End(id) => (state.streams.remove(&id).map(|it| it.events), None),
             };
             if let Some(Err(mpsc::error::TrySendError::Full(_))) =
                 sender.map(|sender| sender.try_send(event))
@@ -334,6 +345,13 @@ impl HopStream {
     pub(crate) fn send_block(&self, index: usize, block: Bytes) {
         self.hop.state.lock().blocks.insert((self.stream_id, index), block);
         self.hop.has_frames.notify_one();
+    }
+
+    /// Sets `has_progress` at each further report of progress on this hop.
+    pub(crate) fn watch_progress(&self, has_progress: Arc<AtomicBool>) {
+        if let Some(listener) = self.hop.state.lock().streams.get_mut(&self.stream_id) {
+            listener.has_progress = Some(has_progress);
+        }
     }
 
     pub(crate) fn has_unwritten_blocks(&self) -> bool {

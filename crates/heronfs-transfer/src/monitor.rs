@@ -37,6 +37,14 @@ const DISK_FACTOR: u32 = 2;
 /// A chunk that waits this long for a holder skips it, even if the write then fails. A retained holder
 /// is skipped only if it has not completed any other chunk either.
 const MAX_LAG: Duration = Duration::from_secs(20);
+/// A chunk waits [`MAX_LAG`] for a retained holder if it has this length. A shorter
+/// chunk waits in proportion, and at least [`MIN_BLOCK_TIMEOUT`].
+const MAX_LAG_BYTES: f64 = (4 << 20) as f64;
+/// The receiver of a hop is slow, without a yardstick, if no block has arrived anywhere for this long.
+/// The writer's own link may be the cause, so the time doubles with each further such holder.
+const MIN_BLOCK_TIMEOUT: Duration = Duration::from_secs(3);
+/// It starts to double after this many, which is the number of bad peers that a write tolerates.
+const TOLERATED_BLOCK_TIMEOUT_COUNT: u32 = 2;
 /// A chunk does not wait for slow disks once this many others have stored it.
 const MIN_FAST_COPY_COUNT: usize = MIN_COPIES as usize + 1;
 
@@ -213,8 +221,12 @@ pub(crate) struct ChainMonitor {
     /// The last time at which a holder dropped out of a chain, which delays those behind it.
     last_bypass: BootTime,
     last_bypassed_id: Option<PeerId>,
-    /// The last time at which a head reported a part of a chunk.
+    /// The last time at which a holder reported a part of a chunk.
     pub last_link_progress: BootTime,
+    /// The time since then, as of the last check.
+    pub block_silence: Duration,
+    /// The holders that have exceeded the block timeout since a head last received a chunk within it.
+    block_timeout_count: u32,
     /// The time that the writer's link needs for a transmit window that parallel chains have enlarged.
     pub link_delay: Duration,
     pub holder_loads: HolderLoads,
@@ -224,6 +236,8 @@ pub(crate) struct ChainMonitor {
     store_times: BTreeMap<PeerId, BootTime>,
     /// The decaying maximum of the head duration, and the length of the chunks that it describes.
     typical_head: Option<(Duration, u32)>,
+    /// The head duration of the last head that had no penalty.
+    last_head_duration: Duration,
     /// The average of [`Chain::head_pace`] over all chains.
     mean_head_pace: Option<f64>,
 }
@@ -382,6 +396,12 @@ impl ChainMonitor {
                         .clamp(1.0, MIN_CHUNKS_IN_TRANSMIT_WINDOW as f64);
                     let duration = (now - attempt.start).mul_f64(scale);
                     attempt.head_duration = Some(duration);
+                    if !self.penalties.is_penalized(now, event.peer_id) {
+                        self.last_head_duration = duration;
+                    }
+                    if duration < MIN_BLOCK_TIMEOUT {
+                        self.block_timeout_count = 0;
+                    }
                     self.record_head_duration(duration, attempt.chunk.length);
                 }
             }
@@ -442,7 +462,7 @@ impl ChainMonitor {
             if attempt.is_transmitted() { BootTime::ZERO } else { self.last_link_progress };
         let lag = now - attempt.last_event.max(link_progress);
         let max_lag = MAX_LAG.max(BACKLOG_FACTOR * self.typical_head.unwrap_or_default().0);
-        if lag > max_lag {
+        if lag > max_lag || self.is_retained_holder_overdue(now, chain, attempt) {
             let (mut blocking_ids, has_sender) = match attempt.find_open_hop() {
                 Some((sender_id, receiver_id)) => (vec![receiver_id], sender_id.is_some()),
                 None => (attempt.list_pending().collect(), false),
@@ -467,6 +487,7 @@ impl ChainMonitor {
             return blocking_ids;
         }
         self.penalize_slow_link(now, chain, attempt);
+        self.penalize_stalled_hop(now, attempt);
         let (mut penalized_ids, mut other_ids): (Vec<_>, Vec<_>) = attempt
             .list_pending()
             .partition(|id| attempt.is_receiving(*id) && self.penalties.is_bypassed(now, *id));
@@ -479,11 +500,56 @@ impl ChainMonitor {
         let retained_ids = self.list_retained(now, chain, attempt);
         let awaited_ids = penalized_ids.extract_if(.., |id| retained_ids.contains(id));
         other_ids.extend(awaited_ids.filter(|id| attempt.is_receiving(*id)));
+        let possible_count = self.count_possible_copies(now, chain, attempt, other_ids.len());
+        if possible_count >= MIN_COPIES.into() { penalized_ids } else { Vec::new() }
+    }
+
+    /// Returns whether `attempt` has waited too long for a penalized holder, which only a tier requires.
+    /// Neither the blocks of that holder nor its duration as a head extend the wait.
+    fn is_retained_holder_overdue(&self, now: BootTime, chain: &Chain, attempt: &Attempt) -> bool {
+        let share = (f64::from(attempt.chunk.length) / MAX_LAG_BYTES).min(1.0);
+        let timeout = MAX_LAG.mul_f64(share).max(MIN_BLOCK_TIMEOUT);
+        now - attempt.last_event > timeout.max(BACKLOG_FACTOR * self.last_head_duration)
+            && attempt.find_open_hop().is_some_and(|(_, id)| self.penalties.is_bypassed(now, id))
+            && self.count_possible_copies(now, chain, attempt, attempt.list_pending().count() - 1)
+                >= MIN_COPIES.into()
+    }
+
+    /// Counts the stored copies of `attempt`, `pending_count` further ones, and the unused spares.
+    fn count_possible_copies(
+        &self,
+        now: BootTime,
+        chain: &Chain,
+        attempt: &Attempt,
+        pending_count: usize,
+    ) -> usize {
         let used_ids: Vec<_> =
             attempt.list_holders().chain(attempt.list_stored()).map(|it| it.peer_id).collect();
-        let spare_count = self.penalties.count_spares(now, chain, &used_ids);
-        let possible_count = attempt.list_stored().count() + other_ids.len() + spare_count;
-        if possible_count >= MIN_COPIES.into() { penalized_ids } else { Vec::new() }
+        attempt.list_stored().count()
+            + pending_count
+            + self.penalties.count_spares(now, chain, &used_ids)
+    }
+
+    /// A holder that loses packets keeps its hop alive with heartbeats. As the first head it has no
+    /// yardstick, and later it may have set a long one itself.
+    fn penalize_stalled_hop(&mut self, now: BootTime, attempt: &Attempt) {
+        let doubling_count =
+            (self.block_timeout_count + 1).saturating_sub(TOLERATED_BLOCK_TIMEOUT_COUNT);
+        let timeout = MIN_BLOCK_TIMEOUT.saturating_mul(2u32.saturating_pow(doubling_count));
+        if self.block_silence.min(now - attempt.last_event) >= timeout
+            && let Some((sender_id, receiver_id)) = attempt.find_open_hop()
+            && !sender_id
+                .into_iter()
+                .chain([receiver_id])
+                .any(|id| self.penalties.is_bypassed(now, id))
+        {
+            tracing::debug!(?timeout, ?sender_id, %receiver_id, "no block has reached a holder");
+            self.block_timeout_count += 1;
+            match sender_id {
+                Some(sender_id) => self.penalties.add_slow_hop(now, sender_id, receiver_id),
+                None => self.penalties.add_failure(now, receiver_id, UploadFailure::Slow),
+            }
+        }
     }
 
     fn penalize_slow_link(&mut self, now: BootTime, chain: &Chain, attempt: &Attempt) {

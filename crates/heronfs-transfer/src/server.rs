@@ -114,7 +114,8 @@ struct Session {
     streams: parking_lot::Mutex<HashMap<StreamId, OpenStream>>,
     replies: mpsc::Sender<UploadReply>,
     overflow: CancellationToken,
-    has_new_blocks: AtomicBool,
+    /// A block has arrived here or further down a chain since the last heartbeat.
+    has_new_blocks: Arc<AtomicBool>,
     has_new_stream: Notify,
 }
 
@@ -239,7 +240,7 @@ impl<S: ChunkSink> UploadServer<S> {
             streams: Default::default(),
             replies,
             overflow: CancellationToken::new(),
-            has_new_blocks: AtomicBool::new(false),
+            has_new_blocks: Arc::default(),
             has_new_stream: Notify::new(),
         }));
         let session = &guard.0;
@@ -358,8 +359,9 @@ impl<S: ChunkSink> UploadServer<S> {
         let chains =
             is_large_chunk(self.chunk_size, header.digest.length).then(|| self.chains.clone());
         chains.iter().for_each(|it| it.lock().begin_chunk(start, header.writer_id, chunk_id));
+        let has_progress = session.has_new_blocks.clone();
         tokio::spawn(async move {
-            task.run(header, ChunkFeed { blocks, bypasses }).await;
+            task.run(header, ChunkFeed { blocks, bypasses, has_progress }).await;
             chains.inspect(|it| it.lock().end_chunk(BootTime::now(), start, chunk_id));
         });
         Ok(())

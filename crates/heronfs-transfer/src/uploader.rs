@@ -1,5 +1,6 @@
 //! The writer's end of a chain.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use heronfs_proto::transfer::{
     Bundle, Bypass, ChunkDigest, ChunkHeader, CopyState, HolderEvent, UploadFailure, WriterId,
 };
 use heronfs_proto::{
-    BLOCK_BYTES, BootTime, Capability, ChunkId, ChunkSize, Contact, Hash, MIN_COPIES,
+    BLOCK_BYTES, BootTime, Capability, ChunkId, ChunkSize, Contact, Hash, MIN_COPIES, PeerId,
 };
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
@@ -40,7 +41,9 @@ const MAX_DIRECT_ATTEMPTS: usize = 4;
 const MIN_BACKLOG_BYTES: usize = 2 * TRANSMIT_WINDOW_BYTES;
 /// The delay before a chunk is sent again to a holder of a required tier that has just failed to store it.
 const TIER_RETRY_DELAY: Duration = Duration::from_millis(500);
-/// The delay before each attempt at one chunk.
+/// A chunk with enough copies is not sent again for its tiers once it has gained none for this long.
+const TIER_RETRY_TIMEOUT: Duration = Duration::from_secs(8);
+/// The delay before each attempt at one chunk. One that finds a further full holder does not count.
 const ATTEMPT_DELAYS_MS: [u64; 5] = [0, 0, 100, 400, 1000];
 /// A chain of shorter chunks is over too soon to delay another one, unless those are full chunks.
 const MIN_LARGE_CHUNK_BYTES: u64 = 1 << 20;
@@ -89,7 +92,8 @@ pub enum UploadError {
         chunk_id: ChunkId,
         /// The number of holders that stored it.
         stored_count: usize,
-        /// The last failure, or `None` if there were too few candidates.
+        /// `NoSpace` if too few candidates have not refused for space. Otherwise the last other
+        /// failure, if there was one.
         failure: Option<UploadFailure>,
     },
 }
@@ -116,6 +120,8 @@ struct UploaderState {
 struct Outcome {
     stored: Vec<Contact>,
     failures: Vec<UploadFailure>,
+    /// The holders that have refused the chunk for lack of space.
+    full_ids: BTreeSet<PeerId>,
     /// Whether any attempt had a forwarder.
     is_forwarded: bool,
     /// Whether the last attempt replaced a contended holder.
@@ -142,7 +148,7 @@ impl Uploader {
         }))
     }
 
-    /// Returns the last time at which a holder reported a part of a chunk, or a chunk with enough
+    /// Returns the last time at which a holder of a chain received a block or stored a chunk, or a chunk with enough
     /// copies was sent again for its tiers. It tells a slow upload from a stalled one.
     pub fn get_last_progress(&self) -> BootTime {
         self.0.pool.get_last_progress()
@@ -198,13 +204,15 @@ impl Uploader {
             ChunkHeader { chunk_id, writer_id, digest, capability, downstream: Vec::new(), bundle };
         let mut outcome = Outcome { queue_permit, ..Outcome::default() };
         self.0.update_loads(chain).await;
-        for delay_ms in ATTEMPT_DELAYS_MS {
+        let mut attempt_index = 0;
+        while let Some(&delay_ms) = ATTEMPT_DELAYS_MS.get(attempt_index) {
+            let full_count = outcome.full_ids.len();
             if delay_ms > 0 {
                 tokio::time::sleep(Duration::from_millis(delay_ms)).await;
             }
             self.0.run_attempt(chain, header.clone(), blocks.clone(), &mut outcome).await;
             // A replacement must not cost a copy, nor a bypass one on a good tier.
-            let mut previous_count = None;
+            let (mut previous_count, mut gained_at) = (None, BootTime::now());
             for _ in 0..MAX_REPLACEMENTS {
                 let needs_attempt = outcome.has_replacements || outcome.can_improve_tiers;
                 if !needs_attempt || outcome.stored.len() >= chain.target_copies() {
@@ -215,9 +223,12 @@ impl Uploader {
                     self.0.pool.record_progress();
                 }
                 let stored_count = Some(outcome.stored.len());
-                if std::mem::replace(&mut previous_count, stored_count) == stored_count
-                    && !outcome.has_replacements
-                {
+                if std::mem::replace(&mut previous_count, stored_count) != stored_count {
+                    gained_at = BootTime::now();
+                } else if !outcome.has_replacements {
+                    if BootTime::now() - gained_at >= TIER_RETRY_TIMEOUT {
+                        break;
+                    }
                     tokio::time::sleep(TIER_RETRY_DELAY).await;
                 }
                 self.0.run_attempt(chain, header.clone(), blocks.clone(), &mut outcome).await;
@@ -233,8 +244,16 @@ impl Uploader {
                 }
                 _ => {}
             }
+            attempt_index += usize::from(outcome.full_ids.len() == full_count);
         }
-        let (stored_count, failure) = (outcome.stored.len(), outcome.failures.pop());
+        let full_count = outcome.full_ids.len();
+        let failure = match full_count > 0
+            && chain.count_candidates() < full_count + usize::from(MIN_COPIES)
+        {
+            true => Some(UploadFailure::NoSpace),
+            false => outcome.failures.into_iter().rfind(|it| *it != UploadFailure::NoSpace),
+        };
+        let stored_count = outcome.stored.len();
         Err(UploadError::TooFewHolders { chunk_id, stored_count, failure })
     }
 }
@@ -326,6 +345,7 @@ impl UploaderState {
             }
             if !matches!(event.state, CopyState::Failed(_)) {
                 chain.record_receiver(event.peer_id);
+                self.pool.record_progress();
             }
             let mut attempt = attempt.lock();
             self.monitor.lock().handle_event(BootTime::now(), &mut attempt, event);
@@ -343,6 +363,12 @@ impl UploaderState {
             if let CopyState::Failed(failure) = event.state {
                 tracing::debug!(chunk_index, peer_id = %event.peer_id, %failure, "holder did not store a chunk");
                 outcome.failures.push(failure);
+                // A forwarder can name any peer.
+                if failure == UploadFailure::NoSpace
+                    && attempt.list_holders().any(|it| it.peer_id == event.peer_id)
+                {
+                    outcome.full_ids.insert(event.peer_id);
+                }
             }
         };
         let monitor_holders = async {
@@ -355,6 +381,7 @@ impl UploaderState {
                 let mut monitor = self.monitor.lock();
                 monitor.link_delay = link_delay;
                 monitor.last_link_progress = self.pool.get_last_progress();
+                monitor.block_silence = BootTime::now() - monitor.last_link_progress;
                 if monitor.penalize_slow_disks(BootTime::now(), chain, &attempt) {
                     return;
                 }
@@ -363,7 +390,7 @@ impl UploaderState {
                 }
             }
         };
-        let feed = ChunkFeed { blocks, bypasses };
+        let feed = ChunkFeed { blocks, bypasses, has_progress: Arc::default() };
         let send_chunk = async {
             if chunk.is_direct {
                 send_directly(&self.pool, header, feed, handle_event).await;

@@ -607,6 +607,42 @@ async fn spares_take_over_when_most_of_the_chain_is_full() {
 }
 
 #[tokio::test]
+async fn last_three_candidates_store_a_chunk_that_all_others_refuse_for_space() {
+    let mut fixture =
+        Fixture::start(20, &Vec::from_iter((0..17).map(|index| (index, Behavior::Full))));
+    fixture.chain = Chain::new(fixture.holders.iter().map(|holder| holder.contact).collect(), 3);
+    assert_eq!(fixture.upload_chunk(0, 10).await.unwrap(), [17, 18, 19]);
+}
+
+#[tokio::test]
+async fn chunk_does_not_fail_for_space_while_three_candidates_have_room() {
+    let fixture = Fixture::start(4, &[(0, Behavior::Busy(usize::MAX)), (3, Behavior::Full)]);
+    let error = fixture.upload_chunk(0, CHUNK_BYTES).await.unwrap_err();
+    let expected = Some(UploadFailure::Busy);
+    assert!(
+        matches!(error, UploadError::TooFewHolders { failure, .. } if failure == expected),
+        "{error}"
+    );
+}
+
+#[tokio::test]
+async fn blocks_that_reach_the_last_holder_count_as_progress() {
+    let fixture = Fixture::start(3, &[(2, Behavior::SlowLink)]);
+    let sink = &fixture.holders[2].sink;
+    // The other holders have the chunk long before the last has its seventh block.
+    let wait_for_late_block = async {
+        while sink.block_count.load(Ordering::Relaxed) < CHUNK_BYTES / BLOCK_BYTES - 1 {
+            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        }
+        heronfs_proto::BootTime::now()
+    };
+    let (result, late_time) =
+        tokio::join!(fixture.upload_chunk(0, CHUNK_BYTES), wait_for_late_block);
+    assert_eq!(result.unwrap(), [0, 1, 2]);
+    assert!(fixture.uploader.get_last_progress() > late_time);
+}
+
+#[tokio::test]
 async fn two_working_holders_are_not_enough() {
     let fixture = Fixture::start(3, &[(1, Behavior::Full)]);
     let chunk_id = build_chunk(0, 1).chunk_id;

@@ -158,3 +158,15 @@ fn peer_with_an_idle_link_or_else_an_idle_downlink_repairs_first() {
         assert!(cluster.list_holders(segment_id).contains(&idle_index));
     }
 }
+
+#[test]
+fn placement_names_leaving_peers_only_if_it_would_look_like_a_full_swarm() {
+    let (mut cluster, segment_id) = (Cluster::new(1, 6), create_segment_id(1));
+    cluster.start_all();
+    (3..6).for_each(|index| cluster.update_peer(index, |info| info.leaving = true));
+    assert_eq!(cluster.list_placement(segment_id).len(), 3);
+    cluster.update_peer(2, |info| info.used_bytes = info.capacity_bytes);
+    let placement = cluster.list_placement(segment_id);
+    assert!(placement[..2].iter().all(|index| *index < 2), "{placement:?}");
+    assert_eq!(placement.len(), 5);
+}

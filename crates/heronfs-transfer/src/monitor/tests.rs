@@ -357,3 +357,33 @@ fn slow_holders_spread_a_segment_to_at_most_four_further_peers() {
     }
     assert_eq!(peer_ids.len(), 4 + 4);
 }
+
+#[test]
+fn first_heads_that_receive_no_block_are_bypassed_and_later_ones_get_more_time() {
+    let mut writer = Writer::new(9);
+    let mut attempt = writer.send_chunk(0, &[]);
+    writer.monitor.block_silence = Duration::MAX;
+    for (second, id) in [(3, 0), (6, 1), (12, 2)] {
+        assert_eq!(writer.list_bypassed(second - 1, &attempt), []);
+        assert_eq!(writer.list_bypassed(second, &attempt), [id]);
+        let event =
+            HolderEvent { peer_id: PeerId(id), state: CopyState::Failed(UploadFailure::Slow) };
+        writer.monitor.handle_event(get_time(second), &mut attempt, event);
+    }
+}
+
+#[test]
+fn short_chunk_waits_only_briefly_for_a_retained_holder_whose_blocks_trickle() {
+    let mut writer = Writer::new(6);
+    let tiers = [(PeerId(1), heronfs_proto::AvailabilityTier::ALWAYS_ON)];
+    writer.chain = writer.chain.with_tiers(tiers.into());
+    let chunk = ChunkStart { length: 200_000, ..CHUNK };
+    let mut attempt =
+        writer.monitor.begin_attempt(get_time(0), &writer.chain, chunk, vec![], |_| false);
+    let event = HolderEvent { peer_id: PeerId(0), state: Received };
+    writer.monitor.handle_event(get_time(0), &mut attempt, event);
+    for (second, expected) in [(2, vec![]), (4, vec![1])] {
+        writer.monitor.last_link_progress = get_time(second);
+        assert_eq!(writer.list_bypassed(second, &attempt), expected);
+    }
+}
