@@ -198,8 +198,8 @@ impl ReplicaControl {
             ReplicaInput::UploadFinished { chunk_id, is_stored } => {
                 self.finish_upload(now, chunk_id, is_stored)
             }
-            ReplicaInput::PullFinished { chunk_id, is_stored } => {
-                self.finish_pull(now, view, chunk_id, is_stored)
+            ReplicaInput::PullFinished { chunk_id, stored_length } => {
+                self.finish_pull(now, view, chunk_id, stored_length)
             }
             ReplicaInput::PullsDelayed => self.handle_pull_delay(now),
             ReplicaInput::ChunkLost(chunk_id) => {

@@ -91,6 +91,7 @@ impl ReplicaControl {
             unix_seconds: self.get_unix_seconds(now),
             move_time: self.move_delay.get_move_time(segment.key),
             repair_backlog: self.pulls.queues.count_repair_backlog(),
+            repair_budget: self.pulls.budget.get_chunk_limit(now),
             gossip_delay: self.lag.get_delay(now),
             burst_size: self.lag.get_burst_size(),
             refused_chunks: self.select_refused_chunks(view, segment),
@@ -102,6 +103,7 @@ impl ReplicaControl {
             segment,
             census: self.take_census(now, view, segment),
         };
+        context.census.find_drop_deadline().inspect(|&time| schedule.deadline.schedule(time));
         let fill_plan = plan_fill(&context, schedule);
         let pull_plan = plan_pull(&context, schedule);
         let drop_plans = plan_drops(&context, schedule);
@@ -189,7 +191,13 @@ impl ReplicaControl {
         view: &'a View,
         segment: &Segment,
     ) -> Census<'a> {
-        Census::new(segment, view.local(), self.get_local_state(now, segment), &self.subscriber)
+        Census::new(
+            now,
+            segment,
+            view.local(),
+            self.get_local_state(now, segment),
+            &self.subscriber,
+        )
     }
 
     pub(crate) fn get_unix_seconds(&self, now: BootTime) -> u32 {
@@ -266,6 +274,13 @@ impl ReplicaControl {
         self.table.mark_dirty(index);
         let segment = &mut self.table[index];
         if chunks != 0 {
+            // The file of a lost chunk stays, which that of a dead one must not.
+            let is_dead = chunks & !segment.activity().dead_notices.get_chunks() == 0;
+            let reason = if is_dead && reason == DeleteReason::Lost {
+                DeleteReason::Reclaimed
+            } else {
+                reason
+            };
             segment.held &= !chunks;
             self.reads.invalidate_chunks(segment.id, chunks);
             let activity = segment.activity_mut();

@@ -28,8 +28,8 @@ pub enum ReplicaInput {
     PullFinished {
         /// The chunk.
         chunk_id: ChunkId,
-        /// It is verified and fsynced.
-        is_stored: bool,
+        /// Its length, if it is verified and fsynced.
+        stored_length: Option<u32>,
     },
     /// A pull is slow or waits, because its live source serves others. Repeat it every second or
     /// two while that lasts, which keeps the claims of the local peer valid.
@@ -155,7 +155,7 @@ pub enum DeleteReason {
     Dropped,
     /// The blob is dead.
     Reclaimed,
-    /// The copy is corrupt or missing.
+    /// The copy is corrupt, unreadable or missing. An intact file must stay.
     Lost,
     /// The copy has other content than the index lists.
     Mismatched,

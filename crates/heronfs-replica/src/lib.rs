@@ -31,6 +31,7 @@ mod pull;
 mod pull_queue;
 mod query;
 mod reclaim;
+mod repair_budget;
 mod segment;
 mod stored_metadata;
 mod summary;

@@ -12,6 +12,7 @@ use crate::backoff::{Backoff, Deadline};
 use crate::counts::CopyCounts;
 use crate::plan::pull::PullPlan;
 use crate::pull_queue::{ChunkGroup, PullQueues, QueueEntry};
+use crate::repair_budget::RepairBudget;
 use crate::segment::Segment;
 use crate::table::SegmentIndex;
 use crate::{MAX_ACTIVE_PULL_COUNT, ReplicaControl, ReplicaOutput};
@@ -67,6 +68,11 @@ impl PullState {
         self.plan.claimed != 0
     }
 
+    /// Returns whether the last pull of the segment has failed, recently.
+    pub fn has_failed(&self) -> bool {
+        self.backoff.failure_count > 0
+    }
+
     pub fn get_released_chunks(&self, now: BootTime) -> ChunkBitmap {
         if now < self.backoff.retry_time { self.released } else { 0 }
     }
@@ -84,6 +90,7 @@ impl PullState {
 #[derive(Debug, Default)]
 pub(crate) struct Pulls {
     pub queues: PullQueues,
+    pub budget: RepairBudget,
     active: BTreeMap<ChunkId, ActivePull>,
     pub probe_deadline: Deadline,
     /// No claim needs a renewal before this time.
@@ -161,6 +168,7 @@ impl ReplicaControl {
         let has_other_repairs = self.pulls.queues.count_repairs() > 0;
         state.groups = groups;
         state.groups.iter().for_each(|group| self.pulls.queues.insert_group(group));
+        self.pulls.budget.record_backlog(now, self.pulls.queues.count_repair_backlog() > 0);
         for chunk_id in segment_id.list_chunks(state.active & !state.cancelled) {
             // A pull whose class has risen starts again, or it would wait for the rest of its segment.
             let class = self.pulls.active[&chunk_id].class;
@@ -214,6 +222,7 @@ impl ReplicaControl {
     /// Renews the claims, so that a slow source gets no further claimants, and restarts the old pulls
     /// of chunks that have gained a holder. A pull keeps its verified blocks.
     pub(crate) fn handle_pull_delay(&mut self, now: BootTime) {
+        self.pulls.budget.record_source_delay(now);
         if self.pulls.renewal_time <= now && !self.pulls.active.is_empty() {
             self.pulls.renewal_time = now + CLAIM_RENEWAL_INTERVAL;
             self.publisher.renew_claims(&mut self.outbox);
@@ -231,13 +240,15 @@ impl ReplicaControl {
         }
     }
 
-    /// Returns the chunks of `segment` whose holders have all sent too many uncompared ones.
+    /// Returns the chunks of `segment` whose only holder has sent too many uncompared ones.
     pub(crate) fn select_refused_chunks(&self, view: &View, segment: &Segment) -> ChunkBitmap {
         let (mut refused, mut accepted) = (0, 0);
         for (record, link) in self.subscriber.list_records(segment) {
-            match self.accepts_source(view, &link.peer) {
+            match self.accepts_source(view, &link.peer, segment.id.blob_id.volume_id) {
                 true => accepted |= record.held,
-                false => refused |= record.held,
+                false => {
+                    (accepted, refused) = (accepted | refused & record.held, refused | record.held)
+                }
             }
         }
         refused & !accepted
@@ -305,7 +316,7 @@ impl ReplicaControl {
             state.active |= bit;
 
             self.pulls.update_queues(index, state, true);
-            let has_failed = state.backoff.failure_count > 0;
+            let has_failed = state.has_failed();
             let chunk_id = segment_id.list_chunks(bit).next().expect("one bit is set");
             let mut sources = self.list_sources(now, view, index, bit, class);
             let source_ids = sources.iter().map(|source| source.peer_id).collect();
@@ -374,13 +385,14 @@ impl ReplicaControl {
         now: BootTime,
         view: &View,
         chunk_id: ChunkId,
-        is_stored: bool,
+        stored_length: Option<u32>,
     ) {
+        let is_stored = stored_length.is_some();
         let index = self.table.find_or_insert(chunk_id.segment_id());
         let (state, bit) = (&mut self.table[index].activity_mut().pull, chunk_id.bit());
         let Some(pull) = self.pulls.active.remove(&chunk_id) else { return };
         if is_stored {
-            self.pulls.renewal_time = now + CLAIM_RENEWAL_INTERVAL;
+            self.pulls.budget.record_pull(now);
             state.backoff = Backoff::default();
             state.plan.claimed &= !bit;
         } else if state.cancelled & bit == 0 {
@@ -400,8 +412,8 @@ impl ReplicaControl {
         state.cancelled &= !bit;
 
         self.finish_transfer(index, bit, is_stored, pull.class == TrafficClass::Background);
-        if is_stored {
-            self.record_pull(view, chunk_id, pull.source_ids[0]);
+        if let Some(length) = stored_length {
+            self.record_pull(view, chunk_id, length, &pull.source_ids);
             self.tier_moves.withdraw_offer(chunk_id.segment_id());
         }
     }

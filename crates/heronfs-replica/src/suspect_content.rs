@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use heronfs_proto::{BootTime, ChunkBitmap, ChunkId, PeerId, SegmentId};
+use heronfs_proto::{BootTime, ChunkBitmap, ChunkId, PeerId, SegmentId, VolumeId};
 use heronfs_ring::{PeerInfo, View};
 
 use crate::ReplicaControl;
@@ -18,10 +18,15 @@ const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(300);
 const REVIEW_INTERVAL: Duration = Duration::from_secs(30);
 /// The source of a wrong chunk is avoided for this long.
 const AVOIDANCE_DURATION: Duration = Duration::from_secs(300);
-/// The uncompared chunks from one source may be this many, or fill one part in the second number of the
-/// capacity. The index can never refute the chunks of a blob that it does not know.
+/// The uncompared chunks of one volume that only one source had may have the size of this many whole
+/// ones, or fill one part in the second number of the capacity. The index can never refute the chunks
+/// of a blob that it does not know, and false chunks reach a second holder only within this limit.
 const MIN_UNCOMPARED_LIMIT: u64 = 1024;
 const UNCOMPARED_CAPACITY_DIVISOR: u64 = 100;
+/// Those of all volumes may have this many times that size, because a source can invent volumes.
+const UNCOMPARED_VOLUME_COUNT: u64 = 4;
+/// A short chunk counts as one part in this number of a whole one, for its inode and its records.
+const MIN_COST_DIVISOR: u64 = 64;
 
 #[derive(Debug, Default)]
 pub(crate) struct SuspectContent {
@@ -30,8 +35,10 @@ pub(crate) struct SuspectContent {
     pub deadline: Deadline,
     /// The pulled chunks that await a comparison, by the source that was asked first.
     pulls: BTreeMap<SegmentId, BTreeMap<PeerId, ChunkBitmap>>,
-    /// The number of those chunks for each source.
-    pull_counts: BTreeMap<PeerId, u64>,
+    /// The source and the cost in bytes of each of them that had only one source.
+    sole_source_pulls: BTreeMap<ChunkId, (PeerId, u64)>,
+    /// The sums of those costs.
+    sole_source_bytes: BTreeMap<PeerId, BTreeMap<VolumeId, u64>>,
     avoided_source: Option<(PeerId, BootTime)>,
 }
 
@@ -39,16 +46,26 @@ impl SuspectContent {
     /// Forgets the sources of `chunks`, which are compared or gone.
     pub fn remove_pulls(&mut self, segment_id: SegmentId, chunks: ChunkBitmap) {
         let Some(sources) = self.pulls.get_mut(&segment_id) else { return };
-        sources.retain(|source_id, pulled| {
-            let count = self.pull_counts.get_mut(source_id).expect("each source has a count");
-            *count -= u64::from((*pulled & chunks).count_ones());
+        let mut removed = 0;
+        sources.retain(|_, pulled| {
+            removed |= *pulled & chunks;
             *pulled &= !chunks;
             *pulled != 0
         });
         if sources.is_empty() {
             self.pulls.remove(&segment_id);
         }
-        self.pull_counts.retain(|_, count| *count > 0);
+        for chunk_id in segment_id.list_chunks(removed) {
+            let Some((source_id, cost)) = self.sole_source_pulls.remove(&chunk_id) else {
+                continue;
+            };
+            let sums = self.sole_source_bytes.get_mut(&source_id).expect("each cost is in a sum");
+            sums.entry(chunk_id.blob_id.volume_id).and_modify(|sum| *sum -= cost);
+            sums.retain(|_, sum| *sum > 0);
+            if sums.is_empty() {
+                self.sole_source_bytes.remove(&source_id);
+            }
+        }
     }
 
     /// Avoids the source from which most of the `mismatches` of a segment were pulled.
@@ -83,30 +100,53 @@ impl SuspectContent {
 }
 
 impl ReplicaControl {
-    fn get_uncompared_limit(&self, view: &View) -> u64 {
-        let chunk_count = view.local().capacity_bytes / self.config.parameters.chunk_size.bytes();
-        MIN_UNCOMPARED_LIMIT.max(chunk_count / UNCOMPARED_CAPACITY_DIVISOR)
+    /// Returns the used share of the limits on the uncompared chunks of `volume_id` from `source_id`.
+    fn get_uncompared_share(&self, view: &View, source_id: PeerId, volume_id: VolumeId) -> f64 {
+        let Some(sums) = self.suspect_content.sole_source_bytes.get(&source_id) else { return 0.0 };
+        let limit_bytes = (MIN_UNCOMPARED_LIMIT * self.config.parameters.chunk_size.bytes())
+            .max(view.local().capacity_bytes / UNCOMPARED_CAPACITY_DIVISOR);
+        let mean_bytes = sums.values().sum::<u64>() / UNCOMPARED_VOLUME_COUNT;
+        mean_bytes.max(sums.get(&volume_id).copied().unwrap_or(0)) as f64 / limit_bytes as f64
     }
 
     /// Schedules the comparison of a pulled chunk, at once if its source nears the limit.
-    pub(crate) fn record_pull(&mut self, view: &View, chunk_id: ChunkId, source_id: PeerId) {
-        let (segment_id, limit) = (chunk_id.segment_id(), self.get_uncompared_limit(view));
+    pub(crate) fn record_pull(
+        &mut self,
+        view: &View,
+        chunk_id: ChunkId,
+        length: u32,
+        source_ids: &[PeerId],
+    ) {
+        let (segment_id, source_id) = (chunk_id.segment_id(), source_ids[0]);
         let content = &mut self.suspect_content;
         content.remove_pulls(segment_id, chunk_id.bit());
         *content.pulls.entry(segment_id).or_default().entry(source_id).or_default() |=
             chunk_id.bit();
-        let count = content.pull_counts.entry(source_id).or_default();
-        *count += 1;
-        if *count > limit / 2 {
-            self.checks.request_urgent_hashes(segment_id);
+        if source_ids.len() == 1 {
+            let min_cost = self.config.parameters.chunk_size.bytes() / MIN_COST_DIVISOR;
+            let (cost, volume_id) = (min_cost.max(length.into()), chunk_id.blob_id.volume_id);
+            content.sole_source_pulls.insert(chunk_id, (source_id, cost));
+            *content
+                .sole_source_bytes
+                .entry(source_id)
+                .or_default()
+                .entry(volume_id)
+                .or_default() += cost;
+            if self.get_uncompared_share(view, source_id, volume_id) > 0.5 {
+                self.checks.request_urgent_hashes(segment_id);
+            }
         }
         self.request_persistent_comparison(segment_id);
     }
 
-    /// Returns whether `source` alone is a reason to pull the chunks that it advertises.
-    pub(crate) fn accepts_source(&self, view: &View, source: &PeerInfo) -> bool {
-        let count = self.suspect_content.pull_counts.get(&source.peer_id());
-        !source.storage_only || count.is_none_or(|count| *count < self.get_uncompared_limit(view))
+    /// Returns whether `source` alone is a reason to pull the chunks of `volume_id` that it advertises.
+    pub(crate) fn accepts_source(
+        &self,
+        view: &View,
+        source: &PeerInfo,
+        volume_id: VolumeId,
+    ) -> bool {
+        !source.storage_only || self.get_uncompared_share(view, source.peer_id(), volume_id) < 1.0
     }
 
     /// Schedules the comparison of an uploaded chunk. It cannot wait if the writer's own upload has

@@ -1,4 +1,4 @@
-//! Slow background moves to better availability tiers, and to fewer holders.
+//! Slow background moves to other hosts and zones, to better availability tiers, and to fewer holders.
 //!
 //! The local peer scans its segments, and *offers* one at a time by setting its guest flag. The copy
 //! then moves as that of a guest does.
@@ -14,6 +14,7 @@ use crate::backoff::Deadline;
 use crate::drop::take_chunks;
 use crate::plan::merge::select_merge_mover;
 use crate::plan::rank::PeerClass;
+use crate::plan::spread::select_spread_move;
 use crate::plan::tier::select_tier_move;
 use crate::segment::Segment;
 use crate::table::SegmentIndex;
@@ -136,7 +137,9 @@ impl ReplicaControl {
         let has_better_neighbor =
             view.list_neighbors().any(|it| it.get_availability_tier().is_worth_move_from(tier));
         let is_paused = now < self.tier_moves.pause_end_time;
-        if local.link_busy && !has_better_neighbor {
+        let can_spread =
+            view.list_neighbors().any(|it| it.host_id != local.host_id || it.zone != local.zone);
+        if local.link_busy && !has_better_neighbor && !can_spread {
             return now + SCAN_INTERVAL;
         }
         let start_index = self.tier_moves.cursor;
@@ -144,7 +147,8 @@ impl ReplicaControl {
             self.tier_moves.cursor = index + 1;
             if let Some(segment) = self.table.get_segment(index)
                 && (has_better_neighbor
-                    || segment.records.iter().any(|it| it.held & !segment.held != 0))
+                    || segment.records.iter().any(|it| it.held & !segment.held != 0)
+                    || can_spread && self.is_concentrated(local, segment))
                 && let Some(urgency) = self.find_local_move(now, view, segment)
             {
                 if urgency == Urgency::Background && is_paused {
@@ -170,6 +174,19 @@ impl ReplicaControl {
             true => self.tier_moves.pause_end_time.min(now + SCAN_INTERVAL),
             false => now + SCAN_INTERVAL,
         }
+    }
+
+    /// Returns whether another holder of `segment` is on the host of `local`, or two are in its zone.
+    fn is_concentrated(&self, local: &PeerInfo, segment: &Segment) -> bool {
+        let list_holders = || {
+            let records = self.subscriber.list_records(segment);
+            records
+                .filter(|(record, _)| record.held & segment.held != 0)
+                .map(|(_, link)| &link.peer)
+        };
+        list_holders().any(|it| it.host_id == local.host_id)
+            || !local.zone.is_empty()
+                && list_holders().filter(|it| it.zone == local.zone).count() >= 2
     }
 
     /// Returns the urgency of a move of the local copy of `segment`, if that should move next.
@@ -214,7 +231,10 @@ impl ReplicaControl {
                 !holdings.iter().fold(ChunkBitmap::MAX, |all, it| all & select_alike(it.1));
             let holders =
                 holdings.iter().filter(|(_, held)| held & bit != 0).map(|(peer, _)| *peer);
-            match select_tier_move(key, segment_bytes, &members, &Vec::from_iter(holders)) {
+            let holders = Vec::from_iter(holders);
+            let spread_move = select_spread_move(key, segment_bytes, &members, &holders);
+            let spread_move = spread_move.filter(|it| can_receive(it.receiver));
+            match spread_move.or_else(|| select_tier_move(key, segment_bytes, &members, &holders)) {
                 Some(it) if it.is_urgent && can_receive(it.receiver) => {
                     if it.mover.peer_id() == local.peer_id() {
                         return Some(Urgency::Urgent);

@@ -236,8 +236,9 @@ impl PeerCore {
                 self.active_pulls.remove(&chunk_id);
                 self.counters.pulled_chunk_count += u64::from(length.is_some());
                 self.counters.pulled_bytes += length.map_or(0, u64::from);
-                let is_stored = self.record_stored_chunk(chunk_id, length);
-                self.notify_replica(now, ReplicaInput::PullFinished { chunk_id, is_stored });
+                let stored_length =
+                    self.record_stored_chunk(chunk_id, length).then_some(length).flatten();
+                self.notify_replica(now, ReplicaInput::PullFinished { chunk_id, stored_length });
             }
             PeerInput::PullsDelayed => self.notify_replica(now, ReplicaInput::PullsDelayed),
             PeerInput::ChunkLost(chunk_id) => {

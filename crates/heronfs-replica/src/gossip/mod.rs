@@ -3,6 +3,7 @@
 //! The subscriber chooses the range, so the two ends need not agree on any swarm, and the subscriber
 //! knows for which keys it has heard from everyone.
 
+mod progress;
 mod publisher;
 mod subscriber;
 mod wait_budget;
@@ -13,6 +14,7 @@ use heronfs_proto::RingKey;
 use heronfs_proto::replica::SegmentState;
 use heronfs_ring::View;
 
+pub(crate) use progress::RecordDeadlines;
 pub(crate) use publisher::Publisher;
 pub(crate) use subscriber::{LinkIndex, Subscriber};
 

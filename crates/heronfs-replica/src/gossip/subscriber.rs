@@ -13,6 +13,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use slab::Slab;
 
+use super::progress::Progress;
 use super::wait_budget::WaitBudgets;
 use super::{GUEST_LEASE, compute_checksum, get_local_keys};
 use crate::backoff::{Backoff, Deadline};
@@ -34,10 +35,6 @@ const RADIUS: usize = SWARM_PEERS_PER_SIDE + 2;
 const MAX_RADIUS: usize = SWARM_PEERS_PER_SIDE + 5;
 /// Decisions wait at most this long for each page of a live peer's snapshot, within its budget.
 const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(20);
-/// The pulling bits of a peer that neither stores a chunk nor renews them for this long are ignored.
-const PROGRESS_TIMEOUT: Duration = Duration::from_secs(20);
-/// Renewals count for this long after the peer has last stored a chunk, or made its first claim.
-const MAX_RENEWAL_DURATION: Duration = Duration::from_secs(600);
 
 const _: () = assert!(MAX_RADIUS <= NEAR_NEIGHBORS_PER_SIDE);
 const _: () = assert!(LINKS_PER_POSITION * MAX_POSITION_COUNT as usize <= 1 << 15);
@@ -83,19 +80,10 @@ pub(crate) struct Link {
     /// Those whose record is from an earlier stream. It counts until the snapshot ends.
     stale_segments: FixedBitSet,
     record_count: usize,
-    /// The number of records with pulling bits.
-    claim_count: usize,
-    /// The pulling bits of this link count until this time.
-    pub progress_deadline: BootTime,
-    progress_timeout: Duration,
-    renewal_deadline: BootTime,
+    pub progress: Progress,
 }
 
 impl Link {
-    pub fn is_stalled(&self, now: BootTime) -> bool {
-        self.claim_count > 0 && self.progress_deadline <= now
-    }
-
     fn set_record(
         &mut self,
         now: BootTime,
@@ -114,14 +102,9 @@ impl Link {
         }
         self.received.checksum ^= compute_checksum(segment.key, state);
         set_membership(&mut self.segments, index, state != SegmentState::default());
-        if self.claim_count == 0 || state.held & !previous.held != 0 {
-            self.progress_deadline = now + self.progress_timeout;
-            self.renewal_deadline = now + MAX_RENEWAL_DURATION;
-        }
+        self.progress.record_change(now, segment.id, previous, state);
         self.record_count += usize::from(state != SegmentState::default());
         self.record_count -= usize::from(previous != SegmentState::default());
-        self.claim_count += usize::from(state.pulling != 0);
-        self.claim_count -= usize::from(previous.pulling != 0);
     }
 }
 
@@ -204,7 +187,7 @@ impl Subscriber {
     /// The neighbors probably lag as much: they delay their claim, its start and its result.
     pub fn set_gossip_delay(&mut self, delay: Duration) {
         for (_, link) in &mut self.links {
-            link.progress_timeout = PROGRESS_TIMEOUT + 4 * delay;
+            link.progress.extra_delay = 4 * delay;
         }
     }
 
@@ -256,10 +239,7 @@ impl Subscriber {
                 segments: FixedBitSet::new(),
                 stale_segments: FixedBitSet::new(),
                 record_count: 0,
-                claim_count: 0,
-                progress_deadline: now,
-                progress_timeout: PROGRESS_TIMEOUT,
-                renewal_deadline: now,
+                progress: Progress::default(),
             });
             self.indexes.insert(peer_id, link_index);
             return self.restart_stream(now, link_index);
@@ -411,10 +391,7 @@ impl Subscriber {
 
     pub fn renew_claims(&mut self, now: BootTime, sender_id: PeerId) {
         if let Some(&link_index) = self.indexes.get(&sender_id) {
-            let link = &mut self.links[link_index];
-            if now < link.renewal_deadline {
-                link.progress_deadline = now + link.progress_timeout;
-            }
+            self.links[link_index].progress.renew_claims(now);
         }
     }
 

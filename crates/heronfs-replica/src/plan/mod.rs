@@ -5,6 +5,7 @@ pub(crate) mod fill;
 pub(crate) mod merge;
 pub(crate) mod pull;
 pub(crate) mod rank;
+pub(crate) mod spread;
 pub(crate) mod tier;
 
 use heronfs_proto::replica::{DropPlan, SegmentFlags, SegmentState};
@@ -16,7 +17,7 @@ use crate::ReplicaConfig;
 use crate::absences::Absences;
 use crate::backoff::Deadline;
 use crate::counts::CopyCounts;
-use crate::gossip::Subscriber;
+use crate::gossip::{RecordDeadlines, Subscriber};
 use crate::segment::Segment;
 use rank::{PeerClass, RankPurpose, Ranking};
 
@@ -25,13 +26,13 @@ use rank::{PeerClass, RankPurpose, Ranking};
 pub(crate) struct Replica<'a> {
     pub peer: &'a PeerInfo,
     pub state: SegmentState,
-    /// Its pulling bits count until this time. `None` for the local peer.
-    pub progress_deadline: Option<BootTime>,
+    /// `None` for the local peer.
+    pub deadlines: Option<RecordDeadlines>,
 }
 
 impl Replica<'_> {
     fn is_local(&self) -> bool {
-        self.progress_deadline.is_none()
+        self.deadlines.is_none()
     }
 
     fn is_offering(&self) -> bool {
@@ -50,19 +51,22 @@ pub(crate) struct Census<'a> {
 
 impl<'a> Census<'a> {
     pub fn new(
+        now: BootTime,
         segment: &Segment,
         local: &'a PeerInfo,
         local_state: SegmentState,
         subscriber: &'a Subscriber,
     ) -> Self {
         let remote_replicas = subscriber.list_records(segment).map(|(record, link)| {
-            let progress_deadline = Some(link.progress_deadline);
-            Replica { peer: &link.peer, state: record.get_state(), progress_deadline }
+            let mut state = record.get_state();
+            let deadlines = link.progress.get_record_deadlines(segment.id, state);
+            state.flags.is_dropping &= now < deadlines.drop;
+            Replica { peer: &link.peer, state, deadlines: Some(deadlines) }
         });
         let local_replica = (local_state != SegmentState::default()).then_some(Replica {
             peer: local,
             state: local_state,
-            progress_deadline: None,
+            deadlines: None,
         });
         let mut replicas: Vec<_> = remote_replicas.chain(local_replica).collect();
         for Replica { state, .. } in &mut replicas {
@@ -110,6 +114,12 @@ impl<'a> Census<'a> {
         }
     }
 
+    /// Returns the time at which the next drop flag of another peer stops counting.
+    pub fn find_drop_deadline(&self) -> Option<BootTime> {
+        let droppers = self.replicas.iter().filter(|replica| replica.state.flags.is_dropping);
+        droppers.filter_map(|replica| Some(replica.deadlines?.drop)).min()
+    }
+
     fn has_flag(&self, get_flag: impl Fn(SegmentFlags) -> bool) -> bool {
         self.replicas.iter().any(|replica| get_flag(replica.state.flags))
     }
@@ -123,6 +133,8 @@ pub(crate) struct Context<'a> {
     pub move_time: BootTime,
     /// The chunks below the repair threshold that the local peer has claimed, in all segments.
     pub repair_backlog: u32,
+    /// The number of those that it completes in time, at its recent rate.
+    pub repair_budget: u32,
     /// The time by which a lack of CPU time delays gossip.
     pub gossip_delay: std::time::Duration,
     /// The segments that start within that time.
@@ -161,9 +173,7 @@ impl<'a> Context<'a> {
     /// Returns whether a transfer that makes progress is under way.
     fn has_transfer(&self, schedule: &mut Schedule) -> bool {
         self.census.replicas.iter().filter(|replica| replica.state.pulling != 0).any(|replica| {
-            replica
-                .progress_deadline
-                .is_none_or(|time| schedule.deadline.wait_until(self.now, time))
+            replica.deadlines.is_none_or(|it| schedule.deadline.wait_until(self.now, it.claim))
         })
     }
 

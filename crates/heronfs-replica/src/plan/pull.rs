@@ -10,6 +10,7 @@ use super::rank::{
 };
 use super::{Context, Schedule, drop, fill};
 use crate::counts::CopyCounts;
+use crate::drop::take_chunks;
 
 /// Each time this passes without a claim, the best remaining candidate is presumed unwilling.
 const RANK_DELAY: Duration = Duration::from_millis(1500);
@@ -42,8 +43,20 @@ pub(crate) struct PullPlan {
     pub last_copies: ChunkBitmap,
     /// The claimed chunks below the repair threshold.
     pub repairs: ChunkBitmap,
-    /// Chunks that it could pull but that nobody has claimed, and the time since when.
-    deficit: Option<(ChunkBitmap, BootTime)>,
+    deficit: Option<Deficit>,
+}
+
+/// Chunks that the local peer could pull, and leaves to better candidates so far.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Deficit {
+    chunks: ChunkBitmap,
+    /// The time since which nobody has claimed them, or `None` while another peer does.
+    since: Option<BootTime>,
+    /// The rounds before that. A claim that ends without a copy counts as one, so that peers whose
+    /// pulls fail cannot keep the turn from the next candidates.
+    earlier_round_count: u32,
+    /// Those rounds count while the segment has this many holders, and no local pull of it has failed.
+    holder_count: usize,
 }
 
 /// The position among the levels of urgency, and the class of that level.
@@ -173,32 +186,54 @@ impl Planner<'_> {
         is_filling: bool,
         schedule: &mut Schedule,
     ) -> PullPlan {
-        let Context { now, census, segment, view, .. } = self.context;
+        let Context { now, census, segment, .. } = self.context;
         let previous = segment.activity().pull.plan;
         // Claims of many segments can add up to more than the room that each one saw.
         let retainable =
             if class == PeerClass::HasRoom { shortage } else { shortage & self.repairs };
-        let declined = self.select_declined();
+        let declined = self.select_declined() | self.select_excess();
         let mut claimed = self.add_claims(previous.claimed & retainable & !declined, schedule);
         census.add_marked_copies(&mut self.counts, !self.repairs);
         let unclaimed = shortage & !claimed & self.select_needed(class);
-        let (deficit, since) = match previous.deficit {
-            Some((chunks, since)) if chunks & unclaimed != 0 => (chunks & unclaimed, since),
-            _ => (unclaimed, *now),
+        let start_delay = match census.has_flag(|flags| flags.is_uploading) {
+            true => UPLOAD_DELAY,
+            false if is_filling => FILL_DELAY,
+            false => Duration::ZERO,
         };
-        let start_time = if census.has_flag(|flags| flags.is_uploading) {
-            since + UPLOAD_DELAY
-        } else if is_filling {
-            since + FILL_DELAY
-        } else {
-            since
+        let holder_count = census.list_holders().count();
+        let has_failed = segment.activity().pull.has_failed();
+        let earlier = previous.deficit.filter(|it| it.chunks & shortage != 0).map(|it| {
+            let earlier_round_count = if it.holder_count == holder_count && !has_failed {
+                it.earlier_round_count
+            } else {
+                0
+            };
+            Deficit { earlier_round_count, holder_count, ..it }
+        });
+        let mut state = match earlier {
+            Some(it) if it.chunks & unclaimed != 0 => {
+                Deficit { chunks: it.chunks & unclaimed, ..it }
+            }
+            Some(mut it) if unclaimed == 0 => {
+                if let Some(start_time) = it.since.take().map(|since| since + start_delay)
+                    && start_time <= *now
+                {
+                    it.earlier_round_count += 1
+                        + (*now - start_time).div_duration_f64(self.get_rank_delay(it.chunks))
+                            as u32;
+                }
+                let deficit = Some(it).filter(|it| it.chunks & !claimed != 0);
+                self.schedule_review(claimed, schedule);
+                return PullPlan { claimed, deficit, ..PullPlan::default() };
+            }
+            _ => Deficit { chunks: unclaimed, since: None, earlier_round_count: 0, holder_count },
         };
+        let (deficit, start_time) = (state.chunks, *state.since.get_or_insert(*now) + start_delay);
         if deficit != 0 && !schedule.deadline.wait_until(*now, start_time) {
-            let is_slow = view.local().downlink_busy && deficit & self.last_copies == 0;
-            let rank_delay = if is_slow { BUSY_RANK_DELAY } else { RANK_DELAY };
-            let rank_delay = rank_delay + self.context.gossip_delay * GOSSIP_DELAYS_PER_RANK;
+            let rank_delay = self.get_rank_delay(deficit);
             let round = (*now - start_time).div_duration_f64(rank_delay) as u32;
-            let own_share = self.select_own_share(deficit, round, class);
+            let own_share =
+                self.select_own_share(deficit, state.earlier_round_count + round, class);
             claimed |= own_share & !declined;
             if own_share & declined != 0 {
                 // On a lagging host the backlog can end long before the round.
@@ -210,11 +245,38 @@ impl Planner<'_> {
                 schedule.deadline.schedule(*now);
             }
         }
+        self.schedule_review(claimed, schedule);
+        state.chunks &= !claimed;
+        PullPlan { claimed, deficit: (state.chunks != 0).then_some(state), ..PullPlan::default() }
+    }
+
+    fn schedule_review(&self, claimed: ChunkBitmap, schedule: &mut Schedule) {
         if claimed & self.repairs != 0 {
-            schedule.deadline.schedule(*now + CLAIM_REVIEW_INTERVAL);
+            schedule.deadline.schedule(self.context.now + CLAIM_REVIEW_INTERVAL);
         }
-        let deficit = Some((deficit & !claimed, since)).filter(|(chunks, _)| *chunks != 0);
-        PullPlan { claimed, deficit, ..PullPlan::default() }
+    }
+
+    /// Returns the duration of one round for the chunks of `deficit`.
+    fn get_rank_delay(&self, deficit: ChunkBitmap) -> Duration {
+        let is_slow = self.context.view.local().downlink_busy && deficit & self.last_copies == 0;
+        let rank_delay = if is_slow { BUSY_RANK_DELAY } else { RANK_DELAY };
+        rank_delay + self.context.gossip_delay * GOSSIP_DELAYS_PER_RANK
+    }
+
+    /// Returns the repairs of this segment that exceed the local peer's whole budget. Last copies do
+    /// not count, because one peer can invent them and stall their pulls.
+    fn select_excess(&self) -> ChunkBitmap {
+        let (pull, budget) = (&self.context.segment.activity().pull, self.context.repair_budget);
+        let limited = self.repairs & !self.last_copies;
+        if limited.count_ones() <= budget {
+            return 0;
+        }
+        let unclaimed = pull.plan.deficit.map_or(0, |deficit| deficit.chunks);
+        let mut kept = pull.active & limited;
+        for chunks in [pull.plan.claimed, unclaimed] {
+            kept |= take_chunks(chunks & limited & !kept, budget.saturating_sub(kept.count_ones()));
+        }
+        limited & !kept
     }
 
     /// Returns the chunks that the local peer leaves to others because of its backlog.
@@ -224,6 +286,7 @@ impl Planner<'_> {
         let is_throttled = !gossip_delay.is_zero() && *burst_size < MAX_BUSY_REPAIR_BACKLOG / 4;
         let is_busy = view.local().link_busy || is_throttled;
         let limit = if is_busy { MAX_BUSY_REPAIR_BACKLOG } else { MAX_REPAIR_BACKLOG };
+        let limit = limit.min(self.context.repair_budget);
         let is_backlogged =
             pull.active == 0 && repair_backlog.saturating_sub(pull.count_repairs()) >= limit;
         if is_backlogged { self.repairs & !self.last_copies } else { 0 }
@@ -236,11 +299,15 @@ impl Planner<'_> {
         let local_hash = compute_rendezvous_hash(segment.key, view.local().peer_id());
         let mut inferior_claims = Vec::new();
         for replica in census.replicas.iter().filter(|replica| replica.state.pulling != 0) {
-            if replica
-                .progress_deadline
-                .is_some_and(|time| schedule.deadline.wait_until(*now, time))
+            if let Some(deadlines) = replica.deadlines
+                && schedule.deadline.wait_until(*now, deadlines.claim)
             {
-                let claim = replica.state.pulling & !replica.state.held;
+                let mut claim = replica.state.pulling & !replica.state.held;
+                if claim & self.repairs != 0
+                    && !schedule.deadline.wait_until(*now, deadlines.repair)
+                {
+                    claim &= !self.repairs;
+                }
                 let hash = compute_rendezvous_hash(segment.key, replica.peer.peer_id());
                 if replica.state.flags.is_uploading || hash < local_hash {
                     self.counts.add(claim);
@@ -311,7 +378,7 @@ impl<'a> Planner<'a> {
             let peer_id = peer.peer_id();
             let state = census.get_state(peer_id);
             let is_stalled =
-                subscriber.find_link(peer_id).is_some_and(|link| link.is_stalled(*now));
+                subscriber.find_link(peer_id).is_some_and(|link| link.progress.is_stalled(*now));
             let is_able = self.context.config.has_space_for_chunk(peer)
                 && !is_stalled
                 && !view.is_suspected(peer_id);

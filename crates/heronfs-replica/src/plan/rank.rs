@@ -60,6 +60,12 @@ pub fn compute_space_weight(used_bytes: u64, capacity_bytes: u64) -> f64 {
     capacity_bytes * free_share.powi(FREE_SHARE_EXPONENT)
 }
 
+/// Returns by how many copies a zone with `zone_copy_count` of `copy_count` exceeds its share. Whatever
+/// its tier, a zone gets two copies or half of them, so its loss leaves the others.
+pub(super) fn count_zone_excess(zone_copy_count: usize, copy_count: usize) -> usize {
+    zone_copy_count.saturating_sub(2.max(copy_count / 2))
+}
+
 /// Combines disadvantages, the most significant first, into a penalty. Lower is better.
 pub(crate) fn compute_penalty(criteria: impl IntoIterator<Item = bool>) -> u8 {
     criteria.into_iter().fold(0, |penalty, is_worse| penalty << 1 | u8::from(is_worse))
@@ -254,9 +260,8 @@ impl<'a> Ranking<'a> {
 
     fn get_sort_key(&self, candidate: &Candidate<'_>) -> impl Ord + use<> {
         let Candidate { peer, penalty, host_copy_count, zone_copy_count, score } = *candidate;
-        // Whatever its tier, a zone gets two copies or half of them, so its loss leaves the others.
-        let copy_count = self.count_copies() + 1;
-        let zone_excess = (usize::from(zone_copy_count) + 1).saturating_sub(2.max(copy_count / 2));
+        let zone_excess =
+            count_zone_excess(usize::from(zone_copy_count) + 1, self.count_copies() + 1);
         // A second copy in a zone, or a worse tier, costs less than a pull at the floor of storm control.
         let is_throttled = self.purpose == RankPurpose::Pull && peer.downlink_busy;
         let link_load = match self.purpose {

@@ -17,7 +17,7 @@ pub struct TierMove<'a> {
     pub mover: &'a PeerInfo,
     /// The peer that the rank then selects for the refill.
     pub receiver: &'a PeerInfo,
-    /// Whether the receiver stays on and at most one holder does, so that a shutdown can take every copy.
+    /// Whether a shutdown can take every copy and spares the receiver, or one host or zone has most.
     pub is_urgent: bool,
 }
 
@@ -32,32 +32,53 @@ pub fn select_tier_move<'a>(
     members: &[&'a PeerInfo],
     holders: &[&'a PeerInfo],
 ) -> Option<TierMove<'a>> {
-    let receivers = members.iter().copied().take(2 * PLACEMENT_PEERS_PER_SIDE).filter(|peer| {
-        PeerClass::from(*peer) == PeerClass::HasRoom
-            && get_free_bytes(peer) >= segment_bytes
-            && holders.iter().all(|holder| holder.peer_id() != peer.peer_id())
-    });
-    let best_tier = receivers.clone().map(PeerInfo::get_availability_tier).min()?;
+    let receivers = list_receivers(segment_bytes, members, holders);
+    let best_tier = receivers.map(PeerInfo::get_availability_tier).min()?;
     let mut movers = holders.to_vec();
     movers.retain(|holder| best_tier.is_worth_move_from(holder.get_availability_tier()));
     movers.sort_by_key(|holder| {
         Reverse((holder.get_availability_tier(), compute_rendezvous_hash(key, holder.peer_id())))
     });
     movers.into_iter().find_map(|mover| {
-        let mut ranking = Ranking::new(key, RankPurpose::Pull, members.iter().copied());
-        ranking.add_ideal_receiver(mover);
-        for peer in receivers.clone() {
-            ranking.add_receiver(peer, segment_bytes, true, false, 1.0);
-        }
-        let others = holders.iter().filter(|holder| holder.peer_id() != mover.peer_id());
-        others.for_each(|holder| ranking.count_copy(holder));
-        let (receiver, tier) = ranking.peek_best()?;
+        let (receiver, tier) = find_refill_receiver(key, segment_bytes, members, holders, mover)?;
         let is_urgent = tier.stays_on()
             && holders.iter().filter(|it| it.get_availability_tier().stays_on()).count() <= 1;
         (tier.is_worth_move_from(mover.get_availability_tier())
             && !is_nearly_covered(holders, tier))
         .then_some(TierMove { mover, receiver, is_urgent })
     })
+}
+
+/// Returns the placement members that have room for the segment and are not among `holders`.
+fn list_receivers<'a>(
+    segment_bytes: u64,
+    members: &[&'a PeerInfo],
+    holders: &[&PeerInfo],
+) -> impl Iterator<Item = &'a PeerInfo> {
+    members.iter().copied().take(2 * PLACEMENT_PEERS_PER_SIDE).filter(move |peer| {
+        PeerClass::from(*peer) == PeerClass::HasRoom
+            && get_free_bytes(peer) >= segment_bytes
+            && holders.iter().all(|holder| holder.peer_id() != peer.peer_id())
+    })
+}
+
+/// Returns the peer that the rank selects once `mover` has dropped its copy, and the tier by which it
+/// ranks. That is `mover` itself if every other choice is worse.
+pub(super) fn find_refill_receiver<'a>(
+    key: RingKey,
+    segment_bytes: u64,
+    members: &[&'a PeerInfo],
+    holders: &[&'a PeerInfo],
+    mover: &'a PeerInfo,
+) -> Option<(&'a PeerInfo, AvailabilityTier)> {
+    let mut ranking = Ranking::new(key, RankPurpose::Pull, members.iter().copied());
+    ranking.add_ideal_receiver(mover);
+    for peer in list_receivers(segment_bytes, members, holders) {
+        ranking.add_receiver(peer, segment_bytes, true, false, 1.0);
+    }
+    let others = holders.iter().filter(|holder| holder.peer_id() != mover.peer_id());
+    others.for_each(|holder| ranking.count_copy(holder));
+    ranking.peek_best()
 }
 
 /// Returns whether `holders` would have enough copies on `tier` but for two that are a tier worse.

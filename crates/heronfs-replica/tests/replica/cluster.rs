@@ -71,6 +71,7 @@ pub struct Cluster {
     pub peers: Vec<Peer>,
     pub rng: ChaCha8Rng,
     pub message_filter: MessageFilter,
+    pub chunk_length: u32,
     pub delete_duration: Duration,
     pub lookup_duration: Duration,
     /// The most CPU time that one call of a `ReplicaControl` has used.
@@ -121,6 +122,7 @@ impl Cluster {
             peers: (0..peer_count).map(create_peer).collect(),
             rng,
             message_filter: Box::new(|_, _, _| Some(Duration::from_millis(1))),
+            chunk_length: ClusterParameters::default().chunk_size.bytes() as u32,
             delete_duration: Duration::from_millis(1),
             lookup_duration: Duration::from_millis(2),
             longest_turn: Duration::ZERO,
@@ -164,13 +166,17 @@ impl Cluster {
         let holders = self.list_placement(segment_id)[..copy_count].to_vec();
         for chunk_id in segment_id.list_chunks(CHUNKS) {
             for &index in &holders {
-                let (control, view) = self.peers[index].process.as_mut().unwrap();
-                assert!(control.begin_upload(self.now, view, chunk_id));
-                *self.peers[index].disk.entry(segment_id).or_default() |= chunk_id.bit();
-                self.deliver(index, ReplicaInput::UploadFinished { chunk_id, is_stored: true });
+                self.upload_chunk(index, chunk_id);
             }
         }
         holders
+    }
+
+    pub fn upload_chunk(&mut self, index: usize, chunk_id: ChunkId) {
+        let (control, view) = self.peers[index].process.as_mut().unwrap();
+        assert!(control.begin_upload(self.now, view, chunk_id));
+        *self.peers[index].disk.entry(chunk_id.segment_id()).or_default() |= chunk_id.bit();
+        self.deliver(index, ReplicaInput::UploadFinished { chunk_id, is_stored: true });
     }
 
     pub fn list_placement(&self, segment_id: SegmentId) -> Vec<usize> {
@@ -340,7 +346,7 @@ impl Cluster {
             Event::Pull(chunk_id, sources) if self.peers[index].pulls.remove(&chunk_id) => {
                 let holders = self.list_holders(chunk_id.segment_id());
                 let source = sources.into_iter().map(get_index).find(|it| holders.contains(it));
-                let is_stored = source.is_some();
+                let stored_length = source.map(|_| self.chunk_length);
                 if let Some(source) = source {
                     if self.peers[source].foreign.contains(&chunk_id.segment_id()) {
                         self.peers[index].foreign.insert(chunk_id.segment_id());
@@ -350,7 +356,7 @@ impl Cluster {
                     self.pull_count += 1;
                     self.record_count(chunk_id);
                 }
-                self.deliver(index, ReplicaInput::PullFinished { chunk_id, is_stored });
+                self.deliver(index, ReplicaInput::PullFinished { chunk_id, stored_length });
             }
             Event::Delete(segment_id, chunks, reason) => {
                 *self.peers[index].disk.entry(segment_id).or_default() &= !chunks;
@@ -434,7 +440,7 @@ impl Cluster {
             ReplicaOutput::Probe(_) => return,
             ReplicaOutput::CancelPull(chunk_id) if !peer.pulls.remove(&chunk_id) => return,
             ReplicaOutput::CancelPull(chunk_id) => {
-                ReplicaInput::PullFinished { chunk_id, is_stored: false }
+                ReplicaInput::PullFinished { chunk_id, stored_length: None }
             }
             ReplicaOutput::ReadChunks(ChunkRead { id, segment_id, chunks, chunks_to_verify }) => {
                 let hash = Hash([peer.foreign.contains(&segment_id).into(); 32]);

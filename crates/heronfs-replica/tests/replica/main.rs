@@ -2,6 +2,7 @@
 
 mod batches;
 mod capacity;
+mod claims;
 mod cluster;
 mod content;
 mod drops;
@@ -18,4 +19,5 @@ mod reclaim;
 mod repair;
 mod returns;
 mod slow_links;
+mod spread;
 mod tiers;

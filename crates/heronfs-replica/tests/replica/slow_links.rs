@@ -11,11 +11,12 @@ const SEGMENT_COUNT: u64 = 8;
 /// The slow link needs this long for one chunk: 4 MiB at 10 Mbit/s.
 const CHUNK_SECONDS: f64 = 3.4;
 
-fn finish_pull(cluster: &mut Cluster, index: usize, chunk_id: ChunkId) {
+pub fn finish_pull(cluster: &mut Cluster, index: usize, chunk_id: ChunkId) {
     let peer = &mut cluster.peers[index];
     if peer.pulls.remove(&chunk_id) {
         *peer.disk.entry(chunk_id.segment_id()).or_default() |= chunk_id.bit();
-        cluster.deliver(index, ReplicaInput::PullFinished { chunk_id, is_stored: true });
+        let stored_length = Some(cluster.chunk_length);
+        cluster.deliver(index, ReplicaInput::PullFinished { chunk_id, stored_length });
     }
 }
 
