@@ -141,7 +141,6 @@ def count_interim_responses(connection: socket.socket, duration_s: float) -> int
     return received.count(b" 100 ")
 
 
-@expect_failure(reason="an interim response is sent every 5 s without a bound")
 def test_long_upload_gets_fewer_interim_responses_than_python_accepts(tmp_path):
     clock_path = tmp_path / "clock"
     clock_path.write_text("+0")

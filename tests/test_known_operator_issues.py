@@ -100,7 +100,6 @@ def test_fsck_reports_a_lost_file_of_a_snapshot_while_later_ones_are_deleted(tmp
             check_equal(totals["unreadable_file_count"], 1)
 
 
-@expect_failure(reason="snapshot restore removes first, and stops at the first failed copy")
 def test_snapshot_restore_keeps_renamed_files_beside_lost_ones(small_cluster, tmp_path):
     cluster, source = small_cluster, tmp_path / "source"
     source.mkdir()
@@ -120,10 +119,9 @@ def test_snapshot_restore_keeps_renamed_files_beside_lost_ones(small_cluster, tm
 
     wait_until(is_stopped_by_lost_files, "a restoration that reaches the lost files")
     names = {Path(entry["path"]).name for entry in list_records(cluster, "ls", "/data/tree")}
-    check_equal(bool(names & {"intact", "renamed"}), True)
+    assert names >= {"intact", "renamed"}
 
 
-@expect_failure(reason="only the earlier path of a file that was open is exempt from --delete")
 def test_restore_with_delete_keeps_a_renamed_file_that_was_open_at_that_time(directory):
     directory.write_remote("lock", b"")
 
@@ -216,7 +214,6 @@ def test_second_discard_keeps_the_only_copy_of_another_index(tmp_path):
     check_equal([link.stat().st_nlink for link in first_links], [2, 2, 2])
 
 
-@expect_failure(reason="the record of a revoked machine still selects that machine")
 def test_revocation_by_name_reaches_a_credential_with_the_name_of_a_revoked_machine(
     small_cluster, tmp_path
 ):
@@ -230,7 +227,6 @@ def test_revocation_by_name_reaches_a_credential_with_the_name_of_a_revoked_mach
     check_equal({"name": "lab"} in list_records(cluster, "credential", "revoked"), exit_code == 0)
 
 
-@expect_failure(reason="inspect reads only the data directory")
 def test_inspect_finds_a_corrupt_chunk_in_a_storage_directory(
     small_cluster, peer_with_storage_directory
 ):
@@ -242,7 +238,6 @@ def test_inspect_finds_a_corrupt_chunk_in_a_storage_directory(
     check_equal(small_cluster.run("inspect", "--verify", data_directory, check=False).returncode, 1)
 
 
-@expect_failure(reason="scrub checks only the inventory, which omits the chunks of a failed disk")
 def test_scrub_fails_while_a_storage_directory_is_unreadable(
     small_cluster, peer_with_storage_directory, tmp_path
 ):
@@ -258,7 +253,6 @@ def test_scrub_fails_while_a_storage_directory_is_unreadable(
     check_equal(small_cluster.run("scrub", "--peer", address, check=False).returncode, 4)
 
 
-@expect_failure(reason="the export is renamed onto the link")
 def test_export_to_a_symbolic_link_replaces_its_target(cluster, tmp_path):
     link, target = tmp_path / "link.age", tmp_path / "target.age"
     target.write_bytes(b"earlier export")
@@ -268,7 +262,6 @@ def test_export_to_a_symbolic_link_replaces_its_target(cluster, tmp_path):
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="a mount namespace needs root")
-@expect_failure(reason="the peer creates the directory in the unit's private /var/tmp")
 def test_packaged_peer_stores_no_chunk_in_its_private_temporary_directory(small_cluster, tmp_path):
     unit = (REPOSITORY / "packaging/debian/heronfs.service").read_text()
     # With PrivateTmp, systemd mounts such a directory at /var/tmp, and deletes it at each stop.

@@ -31,11 +31,6 @@ def test_revocation_of_a_stopped_machine_whose_record_is_lost_does_not_miss_it(t
         assert result.returncode != 0 or b"Revoked machine lost#" in result.stdout
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="without the root index a name counts as that of files",
-)
 def test_revocation_of_a_machine_without_the_root_index_spares_a_user_of_its_name(tmp_path):
     with start_cluster(tmp_path, 3) as cluster:
         enroll_machine(cluster, "shared", tmp_path / "machine")

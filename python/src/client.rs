@@ -294,10 +294,10 @@ impl PythonClient {
             }
             let result = client.open(&source, OpenOptions { version, ..Default::default() }).await;
             let file = check_links(&client, &source, result).await?;
-            let (size, mode) = (file.entry().size, file.entry().mode);
+            let size = file.entry().size;
             let _permit = stream_budget.reserve_stream(size).await;
-            let replaced = client.check_destination(&path, options.condition).await?;
-            options.attributes.mode = replaced.mode.or(Some(mode));
+            client.check_destination(&path, options.condition).await?;
+            options.attributes.mode = Some(client.compute_copy_mode(file.entry(), &path).await?);
             let mut stream = file.allow_retained().read_range(0..size);
             let mut upload = client.start_upload_with_length(&path.volume, size);
             while let Some(bytes) = stream.next().await? {

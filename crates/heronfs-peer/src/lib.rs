@@ -12,7 +12,10 @@ pub mod repair_rate;
 pub mod uptime;
 
 pub use config::PeerConfig;
-pub use driver::{Enrollment, EnrollmentConfig, PeerError, enroll_machine, run, salvage_index};
+pub use driver::{
+    Enrollment, EnrollmentConfig, PeerError, enroll_machine, list_storage_directories, run,
+    salvage_index,
+};
 pub use heronfs_proto::ring::MAX_ZONE_BYTES;
 pub use peer_core::{
     CheckedCopies, CoreConfig, HostState, PeerCore, PeerFault, PeerInput, PeerOutput, RequestToken,

@@ -168,6 +168,9 @@ pub struct ScrubProgress {
     /// The chunks that the peer still has, but could not read. They are neither intact nor corrupt.
     #[serde(default)]
     pub unchecked_chunk_count: u64,
+    /// The directories that the peer cannot read. Their chunks are in none of the counts.
+    #[serde(default)]
+    pub unreadable_directory_count: u64,
 }
 
 /// What a scrub found in the index database of a peer.

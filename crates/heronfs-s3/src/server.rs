@@ -29,7 +29,7 @@ use crate::chunk_budget::ChunkBudget;
 use crate::connections::{Connections, WriteStall};
 use crate::features::FeatureCheck;
 use crate::gateway::Gateway;
-use crate::interim_response::{SharedStream, accepts_interim_responses};
+use crate::interim_response::{InterimSchedule, SharedStream};
 use crate::{Account, error, guard, request_body};
 
 /// A connection is closed after this long without progress by the client.
@@ -185,9 +185,11 @@ impl Server {
     ) -> Result<(), s3s::StdError> {
         let stream = SharedStream::new(stream, stall);
         let service = service_fn(|request| async {
-            match accepts_interim_responses(&request) {
-                true => stream.share().await_response(self.handle_request(request)).await,
-                false => self.handle_request(request).await,
+            match InterimSchedule::from_request(&request) {
+                Some(schedule) => {
+                    stream.share().await_response(schedule, self.handle_request(request)).await
+                }
+                None => self.handle_request(request).await,
             }
         });
         let mut connection = pin!(

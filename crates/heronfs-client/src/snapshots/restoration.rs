@@ -1,5 +1,7 @@
 //! Makes a directory equal to one of its snapshots, with ordinary mutations that transfer no data.
 
+use std::sync::OnceLock;
+
 use futures::TryStreamExt;
 use futures::future::ready;
 use heronfs_proto::index::{
@@ -9,7 +11,7 @@ use heronfs_proto::path::{Name, RemotePath};
 
 use super::Difference;
 use super::difference::copy_visible_metadata;
-use crate::{Client, Error, Result, WriteOptions};
+use crate::{Client, Error, ErrorKind, Result, WriteOptions};
 
 const MAX_CONCURRENT_CHANGES: usize = 128;
 
@@ -140,14 +142,24 @@ impl Client {
         .await
     }
 
+    /// Continues after a file without enough copies, and fails at the end.
     async fn copy_changed_files(&self, source: &RemotePath, target: &RemotePath) -> Result<u64> {
         let is_needed =
             |pair: &Difference| pair.old.is_some() && !pair.is_directory() && pair.is_change();
-        self.apply_to_pairs(source, target, is_needed, |pair| async move {
+        let first_error = &OnceLock::new();
+        let copy_file = |pair: Difference| async move {
             let (from, to) = (source.join(&pair.path)?, target.join(&pair.path)?);
-            self.copy(&from, None, &to, WriteOptions::default()).await.map(|_| 1)
-        })
-        .await
+            match self.copy(&from, None, &to, WriteOptions::default()).await {
+                Err(error) if error.kind() == ErrorKind::Unavailable => {
+                    self.check_writable(&target.volume).await?;
+                    first_error.get_or_init(|| error);
+                    Ok(0)
+                }
+                result => result.map(|_| 1),
+            }
+        };
+        let count = self.apply_to_pairs(source, target, is_needed, copy_file).await?;
+        first_error.get().cloned().map_or(Ok(count), Err)
     }
 
     async fn restore_directory_attributes(

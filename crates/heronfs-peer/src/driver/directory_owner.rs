@@ -16,6 +16,8 @@ use super::PeerError;
 const OWNER_FILE: &str = "owner";
 /// In the data directory: the path and the mount point of each storage directory that the peer has used.
 const KNOWN_DIRECTORIES_FILE: &str = "storage_directories";
+/// Unlike the previous file, it has no directory that was removed from the configuration.
+const CURRENT_DIRECTORIES_FILE: &str = "current-storage-dirs";
 
 type PathBytes = Vec<u8>;
 
@@ -132,5 +134,28 @@ impl<'a> KnownDirectories<'a> {
             write_file_atomically(&directory.join(OWNER_FILE), &encode_record(&owner))?;
         }
         Ok(())
+    }
+}
+
+/// Lists the storage directories with which the peer of `data_directory` has last started.
+pub fn list_storage_directories(data_directory: &Path) -> Result<Vec<PathBuf>, PeerError> {
+    let path = data_directory.join(CURRENT_DIRECTORIES_FILE);
+    let Some(record) = read_file_if_present(&path)? else { return Ok(Vec::new()) };
+    let paths: Vec<PathBytes> = decode_record(&record).map_err(|error| {
+        PeerError::InvalidSetting(format!(
+            "{path:?} is damaged, and the next start replaces it: {error}"
+        ))
+    })?;
+    Ok(paths.iter().map(|path| decode_path(path).to_owned()).collect())
+}
+
+/// Stores `directories` for [`list_storage_directories`]. A peer runs on a read-only disk too.
+pub(super) fn record_storage_directories(data_directory: &Path, directories: &[PathBuf]) {
+    let path = data_directory.join(CURRENT_DIRECTORIES_FILE);
+    let record = encode_record(&Vec::from_iter(directories.iter().map(|it| encode_path(it))));
+    if (!directories.is_empty() || path.exists())
+        && let Err(error) = write_file_atomically(&path, &record)
+    {
+        tracing::warn!(%error, "cannot record the storage directories");
     }
 }

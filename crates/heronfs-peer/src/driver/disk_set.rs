@@ -57,6 +57,11 @@ impl DiskSet {
         self.disks.len() > 1 && disk.get_failure().is_some_and(|it| !it.is_readable)
     }
 
+    /// Counts the directories whose chunks are not in the inventory.
+    pub(super) fn count_unreadable_directories(&self) -> usize {
+        self.open_failures.len() + self.disks.iter().filter(|disk| self.is_withdrawn(disk)).count()
+    }
+
     /// Returns whether the chunks of `disk` must move to the others, because it refuses writes.
     pub(super) fn is_evacuating(&self, disk: &Disk) -> bool {
         self.disks.len() > 1 && disk.get_failure().is_some_and(|it| it.is_readable)

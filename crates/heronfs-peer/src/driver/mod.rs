@@ -69,6 +69,7 @@ use self::connections::{BulkServers, ControlPools, accept_connections};
 use self::consensus_pool::ConsensusPool;
 use self::control_loop::ControlLoop;
 use self::data_plane::{CoreHandle, DataPlane};
+pub use self::directory_owner::list_storage_directories;
 use self::disk::{Disk, THREAD_KEEP_ALIVE, build_thread_pools};
 use self::disk_set::DiskSet;
 pub use self::enrollment::{Enrollment, EnrollmentConfig, enroll_machine};

@@ -26,6 +26,7 @@ pub(super) async fn run_requested_scrub(plane: Arc<DataPlane>) {
         progress.unchecked_chunk_count += u64::from(outcome == VerifyOutcome::Unknown && is_stored);
         progress.corrupt_chunk_count += u64::from(outcome == VerifyOutcome::Lost);
     }
+    progress.unreadable_directory_count = plane.disks.count_unreadable_directories() as u64;
     let progress = ScrubProgress { is_running: false, is_finished: true, ..progress };
     tracing::info!(total_chunk_count, progress.corrupt_chunk_count, "scrub finished");
     plane.core.send_input(PeerInput::ScrubProgress(progress)).await;

@@ -8,7 +8,7 @@ use heronfs_store::{Store, StoreError, StoreOptions, create_private_directory};
 
 use super::PeerError;
 use super::cluster_file::{adopt_cluster_id, check_stored_cluster_id};
-use super::directory_owner::{KnownDirectories, check_owner};
+use super::directory_owner::{KnownDirectories, check_owner, record_storage_directories};
 use crate::PeerConfig;
 
 /// The default reserve is a twentieth of the file system, and at most this.
@@ -138,6 +138,7 @@ impl Stores {
             }
             opened.push((directory.clone(), store));
         }
+        record_storage_directories(&config.data_directory, &config.storage_directories);
         withdraw_duplicates(&opened);
         Ok(Self { opened, failures })
     }

@@ -20,7 +20,17 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
-    let chunks = heronfs_store::inspect(&arguments.data_dir)?;
+    let (mut chunks, mut unreadable_count) = (heronfs_store::inspect(&arguments.data_dir)?, 0);
+    for directory in heronfs_peer::list_storage_directories(&arguments.data_dir)? {
+        match heronfs_store::inspect(&directory) {
+            Ok(more_chunks) => chunks.extend(more_chunks),
+            Err(error) => {
+                print_message(error);
+                unreadable_count += 1;
+            }
+        }
+    }
+    chunks.sort_by_key(|chunk| chunk.chunk_id);
     if chunks.is_empty() && !arguments.data_dir.join("identity").exists() {
         print_message(format_args!("warning: no peer has used {}", arguments.data_dir.display()));
     }
@@ -48,5 +58,9 @@ pub fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
     }
     output.finish()?;
     ensure!(corrupt_count == 0, "{corrupt_count} chunks are corrupt or unreadable");
+    ensure!(
+        unreadable_count == 0 || !arguments.verify,
+        "{unreadable_count} storage directories are unreadable"
+    );
     Ok(())
 }

@@ -25,6 +25,7 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
         checked_chunk_count,
         corrupt_chunk_count,
         unchecked_chunk_count,
+        unreadable_directory_count,
         index_condition,
         ..
     } = client.scrub_peer(address, update_bar).await?;
@@ -47,6 +48,15 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
     if unchecked_chunk_count > 0 {
         let cause = format!("the peer cannot read {unchecked_chunk_count} chunks; see its log");
         return Err(Error::Unavailable(cause).into());
+    }
+    if unreadable_directory_count > 0 {
+        let cause = format!(
+            "the peer cannot read {unreadable_directory_count} of its directories; see `heronfs status`"
+        );
+        return Err(Error::Unavailable(cause).into());
+    }
+    if index_condition == Some(IndexCondition::Failed) {
+        return Err(Error::Unavailable(index_result.to_owned()).into());
     }
     Ok(())
 }

@@ -265,6 +265,13 @@ impl PastTree {
             paths
         };
         take_groups(&mut current);
+        // Such a file is no later entry at the path to which it was moved, either.
+        let node_ids = SpillSet::from_keys(unretained.iter().map(|(_, it)| it.node_id().0));
+        let items = current.iter().take_while(|_| !node_ids.is_empty());
+        let moved = items.filter(|(_, it)| node_ids.contains_key(&it.node_id().0));
+        for (path, ()) in SpillSet::from_keys(moved.map(|(path, _)| path)).into_items() {
+            current.remove(&path);
+        }
         let dependent_paths = take_groups(&mut entries);
         Self {
             entries,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Context as _;
 use clap::Args;
 use futures::TryStreamExt;
-use heronfs_client::{Client, Error, ErrorKind};
+use heronfs_client::{Client, Error};
 use heronfs_net::{ADMIN_NAME, CredentialError, FLEET_NAME};
 use heronfs_proto::enrollment::{MachineProfile, MachineRecord};
 use heronfs_proto::index::IndexError;
@@ -71,34 +71,28 @@ async fn select_machine_or_revoke_files(
     name: &str,
     is_forced: bool,
 ) -> anyhow::Result<Option<String>> {
-    let lookup_client = client.with_timeout(LOOKUP_TIMEOUT.min(client.timeout()));
-    let record = match lookup_client.find_machine(name).await {
-        Ok(None) => {
-            check_similar_machines(client, name).await?;
-            return revoke_files(client, name, is_forced).await.map(|()| None);
-        }
-        Ok(record) => record,
-        Err(error) if error.kind() == ErrorKind::PermissionDenied => return Err(error.into()),
-        // Peers refuse the files also while the root group is unavailable.
-        Err(_) => {
-            let describe_risk = || {
-                format!(
-                    "if {name} is a machine, it is not revoked; `heronfs peers` shows its NAME#SERIAL for --force"
-                )
-            };
-            revoke_files(client, name, is_forced).await.with_context(describe_risk)?;
-            client.find_machine(name).await.with_context(describe_risk)?
-        }
+    // A revocation is permanent, so it must not hit a user in place of a machine.
+    let record = client.find_machine(name).await.with_context(|| {
+        format!(
+            "cannot check whether {name:?} is a machine; without the root index, pass --files for the \
+             credential files, or the NAME#SERIAL from `heronfs peers` with --force"
+        )
+    })?;
+    let Some(record) = record else {
+        check_similar_machines(client, name).await?;
+        return revoke_files(client, name, is_forced).await.map(|()| None);
     };
-    let Some(machine_name) = record.map(|record| record.claims.get_name().to_string()) else {
-        return Ok(None);
-    };
+    let machine_name = record.claims.get_name().to_string();
     // A machine chooses its own name, which must not shield a user from a revocation.
     if is_known_credential(client, name).await {
         return Err(UsageError(format!(
             "{name:?} names both a machine and a credential; revoke {machine_name}, or pass --files"
         ))
         .into());
+    }
+    // The caller repeats an incomplete revocation, or means a file that has taken the freed name.
+    if record.revoked.is_some() {
+        revoke_files(client, name, is_forced).await?;
     }
     Ok(Some(machine_name))
 }

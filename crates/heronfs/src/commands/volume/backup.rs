@@ -71,7 +71,9 @@ pub async fn export_index(arguments: ExportArguments, context: &Context) -> anyh
     let encryptor = Encryptor::with_recipients(recipients.iter().map(Box::as_ref))
         .map_err(|error| UsageError(format!("invalid --recipient: {error}")))?;
     let describe_failure = || format!("cannot write {path:?}");
-    let absolute_path = std::path::absolute(&path).with_context(describe_failure)?;
+    // The rename would replace a symbolic link, and not its target.
+    let resolve_path = if path.is_symlink() { std::fs::canonicalize } else { std::path::absolute };
+    let absolute_path = resolve_path(&path).with_context(describe_failure)?;
     // The rename would replace a device or a pipe.
     anyhow::ensure!(
         !path.exists() || path.is_file(),
