@@ -55,8 +55,5 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
         );
         return Err(Error::Unavailable(cause).into());
     }
-    if index_condition == Some(IndexCondition::Failed) {
-        return Err(Error::Unavailable(index_result.to_owned()).into());
-    }
     Ok(())
 }
