@@ -1,14 +1,12 @@
-"""`restore -r` of a time at which a file was open. Only `pytest.fail` is an expected failure."""
+"""`restore -r` of a time at which a file was open."""
 
 import fcntl
 import time
 from datetime import UTC, datetime
 
 from local_cluster import wait_until
-from test_known_issues import check_equal, expect_failure
 
 
-@expect_failure(reason="an unretained file is matched with a current one only by its path")
 def test_restore_keeps_a_renamed_file_whose_earlier_content_is_not_retained(
     cluster, directory, prefix
 ):
@@ -33,4 +31,4 @@ def test_restore_keeps_a_renamed_file_whose_earlier_content_is_not_retained(
 
     result = cluster.run("restore", "-r", tree, "--at", open_time, "--delete", check=False)
     assert b"that content is not retained" in result.stderr
-    check_equal(cluster.run("ls", tree).stdout.split(), [b"lock", b"log.1"])
+    assert cluster.run("ls", tree).stdout.split() == [b"lock", b"log.1"]
