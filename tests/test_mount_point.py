@@ -27,6 +27,16 @@ def test_mount_fails_while_another_program_locks_its_directory(cluster, tmp_path
     assert (result.returncode, b"flock" in result.stderr) == (1, True)
 
 
+@pytest.mark.parametrize("cache_name", ["mount", "mount/absent/cache", "link/cache"])
+def test_cache_directory_inside_the_mount_point_is_refused(cluster, tmp_path, cache_name):
+    (tmp_path / "mount").mkdir()
+    (tmp_path / "link").symlink_to("mount")
+    argv = ["timeout", "--signal=KILL", "60", BINARY, "mount", "--cache-dir", cache_name, "mount"]
+    result = subprocess.run(argv, env=cluster.environment, cwd=tmp_path, capture_output=True)
+    assert (result.returncode, b"--cache-dir" in result.stderr) == (2, True)
+    assert list((tmp_path / "mount").iterdir()) == []
+
+
 def test_one_of_several_concurrent_mounts_succeeds(cluster, tmp_path):
     with (
         cluster.start("mount", tmp_path) as first,

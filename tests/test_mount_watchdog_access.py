@@ -79,13 +79,14 @@ def test_mount_follows_the_rename_of_its_parent(cluster, directory, prefix, tmp_
 def test_stopped_watchdog_is_replaced_after_the_timeout(cluster, directory, prefix, tmp_path):
     directory.write_remote("file", b"a")
     with cluster.start_mount(tmp_path, "--timeout", "5s") as daemon, LockProcess() as process:
-        descriptor = process.open_file(tmp_path / "data" / prefix / "file")
+        path = tmp_path / "data" / prefix
+        descriptor = process.open_file(path / "file")
         assert process.run_call("store_mapped_byte", descriptor, b"b") is None
         watchdog_id = find_watchdog(daemon)
         os.kill(watchdog_id, signal.SIGSTOP)
-        process.start_call("close", descriptor)
+        process.start_call("rename", str(path / "file"), str(path / "new"))
         if not process.has_result(TIMEOUT_S):
             os.kill(watchdog_id, signal.SIGCONT)
-            pytest.fail("the `close` waits for the stopped watchdog")
+            pytest.fail("the rename waits for the stopped watchdog")
         assert process.receive_result() is None
-        assert directory.read_remote("file") == b"b"
+        assert directory.read_remote("new") == b"b"

@@ -1,6 +1,6 @@
 //! `heronfs mount`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context as _;
@@ -15,6 +15,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::background;
 use crate::context::Context;
+use crate::exit::UsageError;
 use crate::signals::StopSignals;
 use crate::units::Size;
 
@@ -68,6 +69,20 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
     result.inspect_err(background::report_failure)
 }
 
+/// The daemon would wait for its own mount. `spool_directory` need not exist yet.
+fn check_spool_directory(spool_directory: &Path, mount_point: &Path) -> Result<(), UsageError> {
+    let resolved = spool_directory.ancestors().find_map(|path| path.canonicalize().ok());
+    match resolved.zip(mount_point.canonicalize().ok()) {
+        Some((resolved, mount_point)) if resolved.starts_with(&mount_point) => {
+            Err(UsageError(format!(
+                "the cache directory {} is inside the mount point; set --cache-dir to another directory",
+                spool_directory.display()
+            )))
+        }
+        _ => Ok(()),
+    }
+}
+
 async fn serve(arguments: Arguments, context: &Context, report_ready: fn()) -> anyhow::Result<()> {
     let mut signals = StopSignals::install()?;
     // Jobs that use the mount can outlive the terminal that started it.
@@ -102,6 +117,8 @@ async fn serve(arguments: Arguments, context: &Context, report_ready: fn()) -> a
             .chain([(&arguments.mount_point).into()])
             .collect(),
     };
+
+    check_spool_directory(&options.spool_directory, mount_point)?;
 
     // A wrong credential is an error. An unreachable cluster is not: a laptop may be offline.
     let probing_client = client.with_timeout(client.timeout().min(PROBE_TIMEOUT));
