@@ -36,6 +36,8 @@ use crate::processes::OwnThread;
 const FUSE_DEV_IOC_CLONE: Opcode = opcode::read::<u32>(229, 0);
 const GENERATION_VARIABLE: &str = "WATCHDOG_GENERATION";
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// A restart fails the running truncations, so a short `--timeout` does not make a brief stop cause one.
+const MIN_STOP_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The socket to the watchdog. Messages stay in it while the process is being restarted.
 pub(crate) struct Watchdog {
@@ -166,7 +168,7 @@ fn clone_device(device: BorrowedFd<'_>) -> io::Result<File> {
 async fn wait_for_main_thread_exit(thread: Option<OwnThread>, stop_timeout: Duration) {
     // It does not count the time for which the daemon is stopped too.
     let mut stopped_time = Duration::ZERO;
-    while stopped_time <= stop_timeout {
+    while stopped_time <= stop_timeout.max(MIN_STOP_TIMEOUT) {
         match thread.and_then(OwnThread::read_state) {
             Some('Z') => return,
             Some('T') => stopped_time += EXIT_POLL_INTERVAL,
