@@ -172,7 +172,6 @@ def test_long_upload_gets_fewer_interim_responses_than_python_accepts(tmp_path):
     check_equal(response_count < INTERIM_RESPONSE_LIMIT, True)
 
 
-@expect_failure(reason="the daemon lists its spool through the mount before it serves requests")
 def test_mount_with_its_cache_directory_below_the_mount_point_ends(cluster, tmp_path):
     """It may refuse the directory or use it, but must then exit by itself or at SIGTERM."""
     argv = [BINARY, "mount", tmp_path, "--cache-dir", tmp_path / "cache"]

@@ -118,6 +118,27 @@ def test_locks_add_no_system_calls_to_the_files_of_another_process(
     assert read_count < 2 * lock_count * file_count
 
 
+def test_exit_of_a_holder_writes_its_files_back_once_for_all_locks(
+    cluster, directory, prefix, tmp_path
+):
+    lock_count, path = 100, tmp_path / "mount/data" / prefix
+    put_files(directory, tmp_path / "source", lock_count)
+    with cluster.start_mount(tmp_path / "mount") as daemon:
+        with LockProcess() as holder:
+            descriptors = [holder.open_file(path / f"files/{it}") for it in range(lock_count)]
+            for descriptor in descriptors:
+                assert holder.run_call("wait_for_lock", descriptor, "flock", "EX") is None
+            for descriptor in descriptors:
+                assert holder.run_call("pread", descriptor, 1, 0) == b"a"
+            watchdog_id = find_watchdog(daemon)
+            initial_count = read_process_field(watchdog_id, "io", "syscw")
+        for index in range(lock_count):
+            subprocess.run(["flock", "--shared", path / f"files/{index}", "true"], check=True)
+        notification_count = read_process_field(watchdog_id, "io", "syscw") - initial_count
+    # Each writeback takes two. One for each pair of files would give `lock_count ** 2`.
+    assert notification_count < lock_count**2 / 3
+
+
 @pytest.mark.parametrize("is_read", [False, True])
 def test_closed_temporary_files_free_their_spool(cluster, prefix, tmp_path, is_read):
     options = "--spool-limit", "4MiB", "--cache-dir", tmp_path

@@ -40,19 +40,24 @@ impl FileSystem {
         {
             return;
         }
+        // Boxed, because every open file has a task for the check above.
+        Box::pin(self.follow_successor(&inode)).await;
+    }
+
+    async fn follow_successor(&self, inode: &Arc<Inode>) {
         let (version, is_new) = {
             let mut state = inode.lock_state();
             state.record_unobserved_successor();
             (state.entry().version, state.creation().is_some())
         };
         let result = match is_new {
-            true => self.refresh_creation(&inode, AppendPolicy::Wait).await,
-            false => self.refresh_version(&inode, &inode.get_path()).await,
+            true => self.refresh_creation(inode, AppendPolicy::Wait).await,
+            false => self.refresh_version(inode, &inode.get_path()).await,
         };
         if result == Err(Errno::ESTALE) {
             inode.lock_state().record_incompatible_successor(version);
         }
-        self.send_kernel_update(&inode).await;
-        self.raise_stale_length(&inode).await;
+        self.send_kernel_update(inode).await;
+        self.raise_stale_length(inode).await;
     }
 }

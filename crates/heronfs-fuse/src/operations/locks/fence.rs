@@ -1,7 +1,7 @@
 //! What an exclusive lock means for the other files of the mount: each change that the mount accepts
 //! under it is committed before the next holder's grant, or never.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use fuser::Errno;
@@ -9,7 +9,6 @@ use futures::future::join_all;
 use heronfs_client::{Error, ErrorKind, LockMode, Name, NodeLock, VolumeFence};
 use heronfs_proto::BootTime;
 use heronfs_proto::index::IndexError;
-use tokio::sync::Semaphore;
 
 use super::holders::{AncestryCache, Holders, Relation};
 use super::mappings::LastClose;
@@ -18,7 +17,6 @@ use crate::errno::{Result, translate_error};
 use crate::inode::Inode;
 use crate::inode_table::Location;
 use crate::lock_table::{Lock, LockTarget};
-use crate::operations::page_cache::MAX_WRITEBACK_COUNT;
 use crate::queue::is_outage;
 
 /// Exists from an exclusive grant until the file has no exclusive lock, not even a lost one.
@@ -39,7 +37,6 @@ fn has_general_failure(results: &[Result<()>]) -> bool {
 struct HolderCommits<'a> {
     holders: &'a Holders,
     ancestries: AncestryCache,
-    writeback_permits: Semaphore,
 }
 
 impl HolderCommits<'_> {
@@ -278,24 +275,37 @@ impl FileSystem {
         let Holders { node_lock, granted_at, .. } = holders;
         let validation = self.validate_fence(node_lock).await;
         let target = LockTarget::from(&**node_lock);
-        let mut inodes = self.lock_inodes().list_changing_inodes();
         // The others have nothing to commit, and no error to report.
-        inodes.retain(|inode| {
-            let state = inode.lock_state();
-            state.draft().is_some() || state.may_have_dirty_pages() || state.has_failed_mapping()
-        });
-        inodes.retain(|inode| get_lock_target(inode) != target);
-        let shared = HolderCommits {
-            holders,
-            ancestries: AncestryCache::new(self.processes),
-            writeback_permits: Semaphore::new(MAX_WRITEBACK_COUNT),
+        let list_changed_files = || {
+            let mut inodes = self.lock_inodes().list_changing_inodes();
+            inodes.retain(|inode| {
+                let state = inode.lock_state();
+                state.draft().is_some() || state.has_failed_mapping()
+            });
+            inodes.retain(|inode| get_lock_target(inode) != target);
+            inodes
         };
         let get_start = |inode: &Arc<Inode>| Some(inode.lock_state().draft()?.started_at);
         let own_start = self.list_locked_inodes(node_lock).iter().filter_map(get_start).min();
-        let (later, earlier): (Vec<_>, Vec<_>) = inodes.iter().partition(|inode| {
+        // A draft that the writeback starts has stores of any age.
+        let mut later_numbers = HashSet::new();
+        for inode in own_start.map(|_| list_changed_files()).unwrap_or_default() {
             let is_changed = inode.lock_state().is_changed_since(*granted_at);
-            is_changed && own_start.is_some() && get_start(inode) > own_start
-        });
+            later_numbers
+                .extend((is_changed && get_start(&inode) > own_start).then_some(inode.number));
+        }
+        let shared = HolderCommits { holders, ancestries: AncestryCache::new(self.processes) };
+        if node_lock.is_lost() {
+            let mut inodes = self.list_mappings();
+            inodes.retain(|it| get_lock_target(it) != target);
+            inodes.retain(|it| shared.find_relation(it, true) == Relation::Holder);
+            self.write_back_files(inodes).await;
+        } else if !holders.is_written_back {
+            self.write_back_holders_pages(&holders.group, &target).await;
+        }
+        let inodes = list_changed_files();
+        let (later, earlier): (Vec<_>, Vec<_>) =
+            inodes.iter().partition(|inode| later_numbers.contains(&inode.number));
         let commits = earlier.iter().map(|inode| self.commit_other_file(inode, &shared, false));
         let mut results = join_all(commits).await;
         let mut own_result = validation;
@@ -329,12 +339,7 @@ impl FileSystem {
         if shared.find_relation(inode, true) < Relation::Holder {
             return self.commit_other_draft(inode, shared, must_fail, false).await;
         }
-        // Otherwise only the writeback shows whether its pages belong to a mapping.
         let is_holders_file = shared.find_relation(inode, false) == Relation::Holder;
-        if !holders.is_written_back || holders.node_lock.is_lost() {
-            let _permit = shared.writeback_permits.acquire().await;
-            self.write_back_pages(inode).await;
-        }
         let result = self.commit_other_draft(inode, shared, must_fail, is_holders_file).await;
         match has_general_failure(&[result]) {
             true => result,
@@ -342,7 +347,7 @@ impl FileSystem {
         }
     }
 
-    /// The part of [`Self::commit_other_file`] that follows the writeback of a holder's mapping.
+    /// The part of [`Self::commit_other_file`] that concerns the draft.
     async fn commit_other_draft(
         &self,
         inode: &Arc<Inode>,

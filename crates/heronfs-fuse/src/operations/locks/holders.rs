@@ -11,6 +11,7 @@ use heronfs_proto::BootTime;
 use parking_lot::Mutex;
 
 use super::FileSystem;
+use super::mappings::GroupWriteback;
 use crate::inode::Inode;
 use crate::processes::ProcessTable;
 
@@ -47,6 +48,8 @@ pub(super) struct HolderGroup {
     relations: Mutex<BTreeMap<(u64, u32), Relation>>,
     /// Records the files that were open at the creation of the group.
     initial_scan: Once,
+    /// Held during a writeback of the group's mappings.
+    pub last_writeback: tokio::sync::Mutex<GroupWriteback>,
 }
 
 #[derive(Default)]
@@ -91,9 +94,15 @@ impl HolderGroups {
         if let Some(group) = self.by_ids.get(&ids).and_then(Weak::upgrade) {
             return group;
         }
-        let ((inode_numbers, relations), initial_scan) = (Default::default(), Once::new());
-        let group =
-            Arc::new(HolderGroup { ids: ids.clone(), inode_numbers, relations, initial_scan });
+        let ((inode_numbers, relations, last_writeback), initial_scan) =
+            (Default::default(), Once::new());
+        let group = Arc::new(HolderGroup {
+            ids: ids.clone(),
+            inode_numbers,
+            relations,
+            initial_scan,
+            last_writeback,
+        });
         self.by_ids.retain(|_, group| group.strong_count() > 0);
         self.by_ids.insert(ids, Arc::downgrade(&group));
         self.recorded_writers.clear();

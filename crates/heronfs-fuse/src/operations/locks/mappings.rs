@@ -29,27 +29,52 @@ pub(super) struct LastClose {
     pub has_released: bool,
 }
 
+/// A writeback of the mappings of a [`HolderGroup`]. It serves every request that has preceded its start.
+#[derive(Default)]
+pub(super) struct GroupWriteback {
+    started_at: Option<BootTime>,
+    /// The inodes of the lock that it was made for.
+    omitted_numbers: Vec<u64>,
+}
+
 impl FileSystem {
-    /// Returns the inodes that can have modified pages, apart from those of `target`.
-    fn list_other_mappings(&self, target: &LockTarget) -> Vec<Arc<Inode>> {
+    /// Returns the inodes that can have modified pages.
+    pub(super) fn list_mappings(&self) -> Vec<Arc<Inode>> {
         let mut inodes = self.lock_inodes().list_changing_inodes();
         inodes.retain(|it| it.lock_state().may_have_dirty_pages());
-        inodes.retain(|it| get_lock_target(it) != *target);
         inodes
     }
 
-    async fn write_back_holders_pages(&self, group: &HolderGroup, mut inodes: Vec<Arc<Inode>>) {
+    /// Writes back the mappings of `group`, apart from those of `target`. The exit of a process releases
+    /// all its locks at once, so concurrent calls share the work.
+    pub(super) async fn write_back_holders_pages(&self, group: &HolderGroup, target: &LockTarget) {
+        let requested_at = BootTime::now();
+        let mut last_writeback = group.last_writeback.lock().await;
+        let (started_at, is_shared) =
+            (Some(BootTime::now()), last_writeback.started_at > Some(requested_at));
+        let inodes = match is_shared {
+            true => {
+                let numbers = last_writeback.omitted_numbers.iter();
+                numbers.filter_map(|&number| self.get_inode(number).ok()).collect()
+            }
+            false => self.list_mappings(),
+        };
+        let (omitted, mut inodes): (Vec<_>, Vec<_>) =
+            inodes.into_iter().partition(|it| get_lock_target(it) == *target);
         let ancestries = AncestryCache::new(self.processes);
-        inodes
-            .retain(|inode| group.find_file_relation(&ancestries, inode, true) == Relation::Holder);
+        inodes.retain(|it| group.find_file_relation(&ancestries, it, true) == Relation::Holder);
         self.write_back_files(inodes).await;
+        if !is_shared {
+            let omitted_numbers = omitted.iter().map(|inode| inode.number).collect();
+            *last_writeback = GroupWriteback { started_at, omitted_numbers };
+        }
     }
 
     /// Precedes the grant of the exclusive `lock`.
     pub(super) async fn write_back_before_grant(&self, node_lock: &Arc<NodeLock>, lock: &Lock) {
         let target = LockTarget::from(&**node_lock);
-        let inodes = self.list_other_mappings(&target);
-        if inodes.is_empty() || self.locks.lock().fences.contains_key(&target) {
+        let has_fence = self.locks.lock().fences.contains_key(&target);
+        if has_fence || self.list_mappings().iter().all(|it| get_lock_target(it) == target) {
             return;
         }
         let ancestor_ids = self.processes.list_ancestry(lock.process_id).into_iter().flatten();
@@ -59,7 +84,7 @@ impl FileSystem {
         };
         let group = self.locks.lock().holder_groups.get_group(ids);
         self.record_open_files(&group);
-        self.write_back_holders_pages(&group, inodes).await;
+        self.write_back_holders_pages(&group, &target).await;
     }
 
     /// Runs `flush`, a `close` of `handle_id` by `thread_id`. If that is its last one, the release that
@@ -110,7 +135,14 @@ impl FileSystem {
         {
             return None;
         }
-        Box::pin(self.write_back_holders_pages(&group, self.list_other_mappings(&target))).await;
+        // It makes no later store, and the releases of its locks can share one writeback.
+        if thread_id != 0
+            && self.processes.is_available()
+            && self.processes.may_be_exiting(thread_id)
+        {
+            return None;
+        }
+        Box::pin(self.write_back_holders_pages(&group, &target)).await;
         Some(ended_at)
     }
 
