@@ -299,3 +299,16 @@ def test_only_loopback_is_served(cluster):
     with start_dashboard(cluster) as url:
         assert fetch_state(url, {})[0] == 200
         assert fetch_state(url, {"Host": "rebound.example.org"})[0] == 403
+
+
+def test_warning_of_the_whole_cluster_is_shown_and_is_not_green(browser, tmp_path):
+    with start_cluster(tmp_path, 12, "--enroll") as cluster, start_dashboard(cluster) as url:
+        cluster.run("put", "-", "/data/file", input=b"content")
+        browser.get(url)
+        wait_for_text(browser, "#health.good", "Every chunk has at least 3 copies")
+        directories = [tmp_path / f"peers/{index}" for index in range(12)]
+        index_peers = [it for it in directories if not any(it.rglob("machine.pem"))]
+        for directory in index_peers[4:]:
+            os.kill(int((directory / "pid").read_text()), signal.SIGTERM)
+        wait_for_text(browser, "#warnings", "only 4 index peers answered")
+        wait_for_text(browser, "#health.warning", "The cluster has 1 warning")

@@ -49,6 +49,11 @@ def test_systemd_accepts_the_unit_without_a_warning(tmp_path):
     assert result.returncode == 0 and "heronfs" not in result.stderr, result.stderr
 
 
+def test_unit_has_no_setting_that_makes_openat2_fail():
+    assert "openat2" in list_permitted_system_calls()
+    assert not re.search(r"^(RestrictSUIDSGID|DynamicUser)=", UNIT, re.MULTILINE)
+
+
 def test_unit_permits_every_system_call_of_a_peer(tmp_path):
     summary = tmp_path / "summary"
     command = ["strace", "--daemonize", "-f", "-c", "-U", "name", "-o", summary, BINARY, "peer"]

@@ -4,6 +4,7 @@
 //! block is due, so the client may start another request whenever none is.
 
 use std::io;
+use std::ops::Range;
 use std::time::Duration;
 
 use heronfs_exchange::{Extent, Origin};
@@ -44,6 +45,8 @@ pub(crate) enum Request {
     CountCachedBytes(Vec<BlobId>, Capability),
     RemoveBlobs(Vec<BlobId>, Capability),
     RemoveAll,
+    /// Counts only these ranges of the stored order. A cache of release 0.3.0 closes the connection.
+    CountCachedRanges(Vec<(BlobId, Range<u64>)>, Capability),
 }
 
 /// Numbers of blocks from the start of a stream.

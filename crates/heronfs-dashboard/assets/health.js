@@ -35,7 +35,10 @@ export function assessHealth(state) {
   if (pollError) return ["bad", pollError];
   if (ring.error) return ["bad", "The ring cannot be reached"];
   if (ring.updated_at === null) return ["unknown", "Crawling the ring…"];
-  if (unreadable_file_count) return ["bad", `${formatQuantity(unreadable_file_count, "file")} unreadable${qualifier}`];
+  if (unreadable_file_count) {
+    const indexProblem = hasIndexError(state) ? ", and an index cannot be read" : "";
+    return ["bad", `${formatQuantity(unreadable_file_count, "file")} unreadable${qualifier}${indexProblem}`];
+  }
   if (hasIndexError(state)) return ["bad", "An index cannot be read"];
   const writeProblem = state.has_refusing_index ? "an index refuses writes" : null;
   if (at_risk_file_count) {
@@ -56,6 +59,8 @@ export function assessHealth(state) {
   }
   const warningCount = countPeers((peer) => peer.is_online && peer.warnings.length);
   if (warningCount) return ["warning", `${formatQuantity(warningCount, "peer")} with warnings`];
+  const clusterWarningCount = ring.report.cluster_warnings.length;
+  if (clusterWarningCount) return ["warning", `The cluster has ${formatQuantity(clusterWarningCount, "warning")}`];
   if (!file_count) {
     return ["unknown", is_administrator ? "No file is stored" : "Unknown: this credential can check no file"];
   }

@@ -132,7 +132,8 @@ function renderWarnings({ ring, volumes, files, credential_warning }) {
     return isOnline(peer) ? peer.warnings.map((text) => `${peer.address}: ${text}`) : [];
   });
   const warnings = new Set(
-    [credential_warning, ring.error, volumes.error, ...files.report.volume_errors, ...peerWarnings]);
+    [credential_warning, ring.error, volumes.error, ...files.report.volume_errors, ...ring.report.cluster_warnings,
+      ...peerWarnings]);
   getElement("warnings").replaceChildren(
     ...[...warnings].filter(Boolean).slice(0, MAX_WARNING_COUNT).map((text) => createElement("li", text)));
 }

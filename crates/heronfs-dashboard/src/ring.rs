@@ -20,6 +20,8 @@ pub(crate) struct RingReport {
     #[serde(serialize_with = "serialize_values")]
     peers: BTreeMap<PeerId, PeerRow>,
     history: VecDeque<Sample>,
+    /// Those of the last crawl that concern no single peer.
+    cluster_warnings: Vec<String>,
     /// Since this time, every crawl has seen a chunk below `MIN_COPIES`, and no upload has stored one.
     shortage_start: Option<f64>,
     /// The bytes of files that the peers of the last crawl can still store with all their copies.
@@ -93,6 +95,7 @@ impl RingReport {
         let mut previous_rows = std::mem::take(&mut self.peers);
         let mut has_upload = false;
         self.crawl_count += 1;
+        self.cluster_warnings = crawl.list_cluster_warnings();
         for status in &crawl.peers {
             for (sum, count) in sample.copy_histogram.iter_mut().zip(status.copy_histogram) {
                 *sum += count;

@@ -130,6 +130,15 @@ impl CachedExchange {
         self.request_byte_count(Request::CountCachedBytes(blob_ids, capability)).await
     }
 
+    /// Returns the number of cached bytes in `ranges`, each in the stored order of its blob.
+    pub async fn count_cached_ranges(
+        &self,
+        ranges: Vec<(BlobId, std::ops::Range<u64>)>,
+        capability: Capability,
+    ) -> Result<u64, CacheError> {
+        self.request_byte_count(Request::CountCachedRanges(ranges, capability)).await
+    }
+
     /// Removes `blob_ids` from the cache, and returns the length of their cached blocks.
     pub async fn remove_blobs(
         &self,

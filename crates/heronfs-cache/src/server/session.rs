@@ -1,19 +1,21 @@
 //! Accepts the connections of this host's clients, and answers their requests.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use heronfs_net::{CredentialCheck, HostConnection, HostListener, HostService};
-use heronfs_proto::{Access, BlobId, Capability, Identity, Role};
+use heronfs_proto::{Access, BLOCK_BYTES, BlobId, Capability, ChunkId, ChunkSize, Identity, Role};
 use socket2::SockRef;
 use tokio::io::BufReader;
 use tokio::net::UnixStream;
 use tokio::time::{sleep, timeout};
 
 use super::HostCache;
+use super::inventory::LeafSet;
 use super::stream::{StreamOptions, serve_stream};
 use crate::protocol::{IDLE_TIMEOUT, Reply, Request, read_frame, write_frame};
 
@@ -91,6 +93,20 @@ impl HostCache {
                     inventory.iter_chunks().filter(|(id, _)| blob_ids.contains(&id.blob_id));
                 chunks.map(|(_, data_bytes)| data_bytes).sum()
             }
+            Request::CountCachedRanges(ranges, capability) => {
+                let blob_ids = ranges.iter().map(|(blob_id, _)| *blob_id).collect();
+                let blob_ids = self.authorize_blobs(client, blob_ids, &capability)?;
+                self.write_queue.wait_for_earlier_writes().await;
+                let inventory = self.store.lock_inventory();
+                let chunks =
+                    inventory.iter_chunks().filter(|(id, _)| blob_ids.contains(&id.blob_id));
+                let leaves = chunks.map(|(id, _)| (id, inventory.get_leaves(id))).collect();
+                drop(inventory);
+                let chunk_size = self.network.parameters().chunk_size;
+                let count_bytes =
+                    |(id, range)| count_bytes_in_range(&leaves, chunk_size, id, range);
+                ranges.into_iter().map(count_bytes).sum()
+            }
             Request::RemoveBlobs(blob_ids, capability) => {
                 let blob_ids = self.authorize_blobs(client, blob_ids, &capability)?;
                 self.remove_blobs(move |blob_id| blob_ids.contains(&blob_id)).await
@@ -118,6 +134,29 @@ impl HostCache {
         };
         blob_ids.into_iter().map(authorize_blob).collect()
     }
+}
+
+/// Returns the number of bytes in `range` of `blob_id` whose blocks are among `leaves`.
+fn count_bytes_in_range(
+    leaves: &BTreeMap<ChunkId, LeafSet>,
+    chunk_size: ChunkSize,
+    blob_id: BlobId,
+    range: Range<u64>,
+) -> u64 {
+    let index = u32::try_from(range.start / chunk_size.bytes()).unwrap_or(u32::MAX);
+    let chunks = leaves.range(ChunkId { blob_id, index }..=ChunkId { blob_id, index: u32::MAX });
+    let chunks =
+        chunks.map(|(chunk_id, leaves)| (chunk_size.get_chunk_offset(chunk_id.index), leaves));
+    let blocks =
+        chunks.take_while(|(offset, _)| *offset < range.end).flat_map(|(offset, leaves)| {
+            let indexes = (0..chunk_size.block_count()).filter(|index| leaves.contains(*index));
+            indexes.map(move |index| offset + u64::from(index) * BLOCK_BYTES as u64)
+        });
+    blocks
+        .map(|start| {
+            range.end.min(start + BLOCK_BYTES as u64).saturating_sub(range.start.max(start))
+        })
+        .sum()
 }
 
 #[cfg(test)]

@@ -7,6 +7,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use heronfs_net::ControlPool;
 use heronfs_proto::admin::{PeerStatus, PeerSummary};
+use heronfs_proto::consensus::{MIN_VOTER_COUNT, TARGET_VOTER_COUNT};
 use heronfs_proto::{Contact, PeerId, RingKey};
 
 use super::PEER_TIMEOUT;
@@ -16,6 +17,50 @@ use crate::{Client, Error, Result};
 const MAX_CONCURRENT_CALLS: usize = 512;
 /// The timeout for a peer that did not answer the previous crawl.
 const SILENT_PEER_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// The fleet key belongs on a few managed machines. The voters of a group come from 40 of them.
+const MAX_ADVISED_FLEET_PEER_COUNT: usize = 48;
+
+/// The numbers of the peers that have answered a crawl.
+#[derive(Default)]
+struct PeerCounts {
+    peer_count: usize,
+    fleet_peer_count: usize,
+    index_peer_count: usize,
+    demoting_count: usize,
+}
+
+impl PeerCounts {
+    fn list_warnings(self) -> Vec<String> {
+        let Self { peer_count, fleet_peer_count, index_peer_count, demoting_count } = self;
+        let mut warnings = Vec::new();
+        if fleet_peer_count > MAX_ADVISED_FLEET_PEER_COUNT {
+            warnings.push(format!(
+                "{fleet_peer_count} machines have peer.pem, and root on any of them can read and \
+                 delete all data; keep it on 9 to {MAX_ADVISED_FLEET_PEER_COUNT} managed machines, \
+                 and run `heronfs enroll` on the others"
+            ));
+        }
+        if demoting_count > 0 {
+            warnings.push(format!(
+                "{demoting_count} enrolled peers still vote in an index; keep peer.pem on them \
+                 until their role is `storage`"
+            ));
+        }
+        if index_peer_count < MIN_VOTER_COUNT && index_peer_count < peer_count {
+            warnings.push(format!(
+                "{index_peer_count} index peers answered, but an index needs {MIN_VOTER_COUNT}; an \
+                 index peer has peer.pem and no DATA_DIR/machine.pem"
+            ));
+        } else if index_peer_count < TARGET_VOTER_COUNT.min(peer_count / 2) {
+            warnings.push(format!(
+                "only {index_peer_count} index peers answered; with {TARGET_VOTER_COUNT}, an index \
+                 keeps working while 4 are off"
+            ));
+        }
+        warnings
+    }
+}
 
 /// The result of [`Client::crawl_ring`]. It is not a snapshot: peers answer at different times.
 #[derive(Clone, Debug, Default)]
@@ -35,6 +80,28 @@ impl RingCrawl {
             Some(status) if status.summary.is_retiring => "retiring",
             Some(_) => "online",
         }
+    }
+
+    /// Names the role of a peer. One that is enrolled still needs its fleet credential while it votes in an index group.
+    pub fn describe_role(status: &PeerStatus) -> &'static str {
+        match (status.summary.is_storage_only, status.groups.is_empty()) {
+            (false, _) => "index",
+            (true, false) => "demoting",
+            (true, true) => "storage",
+        }
+    }
+
+    /// Returns the conditions of the whole cluster that need an administrator.
+    pub fn list_cluster_warnings(&self) -> Vec<String> {
+        let count_role =
+            |role| self.peers.iter().filter(|it| Self::describe_role(it) == role).count();
+        let counts = PeerCounts {
+            peer_count: self.peers.len(),
+            fleet_peer_count: self.peers.iter().filter(|it| it.issuer_name.is_none()).count(),
+            index_peer_count: count_role("index"),
+            demoting_count: count_role("demoting"),
+        };
+        counts.list_warnings()
     }
 
     /// Returns the zone of each peer. That of an unreachable peer comes from its neighbors.
@@ -110,5 +177,27 @@ impl Client {
         }
         crawl.peers.sort_by_key(|status| status.summary.contact.peer_id);
         Ok(crawl)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn more_than_48_machines_with_a_fleet_credential_cause_a_warning() {
+        let list_warnings = |fleet_peer_count| {
+            PeerCounts { fleet_peer_count, ..Default::default() }.list_warnings()
+        };
+        assert!(list_warnings(48).is_empty());
+        assert!(list_warnings(49)[0].starts_with("49 machines have peer.pem"));
+    }
+
+    #[test]
+    fn few_index_peers_among_many_storage_peers_cause_a_warning() {
+        let count_warnings = |(index_peer_count, peer_count)| {
+            PeerCounts { peer_count, index_peer_count, ..Default::default() }.list_warnings().len()
+        };
+        assert_eq!([(9, 4000), (8, 4000), (5, 8), (2, 4)].map(count_warnings), [0, 1, 0, 1]);
     }
 }

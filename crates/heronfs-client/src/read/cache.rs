@@ -8,7 +8,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use heronfs_cache::{CacheConfig, CacheError, CacheStatus, Host, HostCache, SourceStatistics};
 use heronfs_exchange::{Locator, Origin};
-use heronfs_proto::index::Query;
+use heronfs_proto::index::{EntryKind, Layout, Query};
 use heronfs_proto::{BlobId, Capability};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -93,10 +93,18 @@ impl Client {
 }
 
 impl File {
-    /// Returns how many bytes of this version's blobs the cache on this host has.
+    /// Returns how many bytes of this version the cache on this host has.
     pub async fn count_cached_bytes(&self) -> Result<u64> {
         let (client, blob_ids, capability) = self.describe_blobs();
-        Ok(client.exchange().count_cached_bytes(blob_ids, capability).await?)
+        let (entry, exchange) = (self.entry(), client.exchange());
+        // Only an edited file uses less than the whole of its blobs.
+        if !matches!(entry.kind, EntryKind::SplicedFile { .. }) {
+            return Ok(exchange.count_cached_bytes(blob_ids, capability).await?);
+        }
+        let layout = Layout::from_entry(entry);
+        let slices = layout.iter_stored_slices(client.parameters().chunk_size, 0..entry.size);
+        let ranges = slices.map(|(_, slice)| (blob_ids[slice.blob_index], slice.get_byte_range()));
+        Ok(exchange.count_cached_ranges(ranges.collect(), capability).await?)
     }
 
     /// Removes this version's blobs from the cache on this host, and returns the number of bytes.

@@ -4,16 +4,12 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use heronfs_client::RingCrawl;
-use heronfs_proto::admin::PeerStatus;
-use heronfs_proto::consensus::{MIN_VOTER_COUNT, TARGET_VOTER_COUNT};
 use serde::Serialize;
 
 use crate::context::Context;
 use crate::output::escape_text;
 use crate::units::Size;
 
-/// The fleet key belongs on a few managed machines. The voters of a group come from 40 of them.
-const MAX_ADVISED_FLEET_PEER_COUNT: usize = 48;
 const COLUMN_NAMES: [&str; 11] = [
     "ADDRESS",
     "ZONE",
@@ -91,15 +87,6 @@ struct Totals<'a> {
     cluster_warnings: Vec<String>,
 }
 
-/// A peer that is enrolled still needs its fleet credential while it votes in an index group.
-fn get_role_name(status: &PeerStatus) -> &'static str {
-    match (status.summary.is_storage_only, status.groups.is_empty()) {
-        (false, _) => "index",
-        (true, false) => "demoting",
-        (true, true) => "storage",
-    }
-}
-
 impl<'a> Totals<'a> {
     fn from_crawl(crawl: &'a RingCrawl) -> Self {
         let mut totals = Self {
@@ -120,42 +107,10 @@ impl<'a> Totals<'a> {
             *totals.peers_by_zone.entry(&peer.summary.zone).or_default() += 1;
             let tier = peer.summary.get_availability_tier().get_name();
             *totals.peers_by_tier.entry(tier).or_default() += 1;
-            *totals.peers_by_role.entry(get_role_name(peer)).or_default() += 1;
+            *totals.peers_by_role.entry(RingCrawl::describe_role(peer)).or_default() += 1;
         }
-        totals.cluster_warnings = totals.list_cluster_warnings();
+        totals.cluster_warnings = crawl.list_cluster_warnings();
         totals
-    }
-
-    fn list_cluster_warnings(&self) -> Vec<String> {
-        let count_peers = |role| self.peers_by_role.get(role).copied().unwrap_or(0);
-        let fleet_peer_count: usize = self.peers_by_credential.values().sum();
-        let (index_peer_count, demoting_count) = (count_peers("index"), count_peers("demoting"));
-        let mut warnings = Vec::new();
-        if fleet_peer_count > MAX_ADVISED_FLEET_PEER_COUNT {
-            warnings.push(format!(
-                "{fleet_peer_count} machines have peer.pem, and root on any of them can read and \
-                 delete all data; keep it on 9 to {MAX_ADVISED_FLEET_PEER_COUNT} managed machines, \
-                 and run `heronfs enroll` on the others"
-            ));
-        }
-        if demoting_count > 0 {
-            warnings.push(format!(
-                "{demoting_count} enrolled peers still vote in an index; keep peer.pem on them \
-                 until their role is `storage`"
-            ));
-        }
-        if index_peer_count < MIN_VOTER_COUNT && index_peer_count < self.peer_count {
-            warnings.push(format!(
-                "{index_peer_count} index peers answered, but an index needs {MIN_VOTER_COUNT}; an \
-                 index peer has peer.pem and no DATA_DIR/machine.pem"
-            ));
-        } else if index_peer_count < TARGET_VOTER_COUNT.min(self.peer_count / 2) {
-            warnings.push(format!(
-                "only {index_peer_count} index peers answered; with {TARGET_VOTER_COUNT}, an index \
-                 keeps working while 4 are off"
-            ));
-        }
-        warnings
     }
 
     fn format_text(&self) -> String {
@@ -198,7 +153,7 @@ fn list_records(crawl: &RingCrawl) -> Vec<PeerRecord<'_>> {
         host: summaries.get(&contact.peer_id).map_or("", |it| &it.host_name),
         tier: summaries.get(&contact.peer_id).map(|it| it.get_availability_tier().get_name()),
         state: RingCrawl::describe_state(status),
-        role: status.map(get_role_name),
+        role: status.map(RingCrawl::describe_role),
         version: status.map(|status| status.version.as_str()),
         credential_name: status.map(|status| status.credential_name.as_str()),
         issuer_name: status.and_then(|status| status.issuer_name.as_deref()),
@@ -234,28 +189,4 @@ pub async fn run(context: &Context) -> anyhow::Result<()> {
     let totals = Totals { usable_bytes, ..Totals::from_crawl(&crawl) };
     output.write_record(&totals, totals.format_text())?;
     Ok(output.finish()?)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn more_than_48_machines_with_a_fleet_credential_cause_a_warning() {
-        let list_warnings = |count: usize| {
-            let peers_by_credential = BTreeMap::from([("old", 9), ("new", count - 9)]);
-            Totals { peers_by_credential, ..Totals::default() }.list_cluster_warnings()
-        };
-        assert!(list_warnings(48).is_empty());
-        assert!(list_warnings(49)[0].starts_with("49 machines have peer.pem"));
-    }
-
-    #[test]
-    fn few_index_peers_among_many_storage_peers_cause_a_warning() {
-        let count_warnings = |(index_peer_count, peer_count)| {
-            let peers_by_role = BTreeMap::from([("index", index_peer_count)]);
-            Totals { peer_count, peers_by_role, ..Totals::default() }.list_cluster_warnings().len()
-        };
-        assert_eq!([(9, 4000), (8, 4000), (5, 8), (2, 4)].map(count_warnings), [0, 1, 0, 1]);
-    }
 }

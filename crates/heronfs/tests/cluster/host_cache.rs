@@ -17,6 +17,7 @@ use heronfs_proto::{BlobId, ChunkId, ChunkSize};
 use serde_json::Value;
 use tempfile::TempDir;
 
+use crate::administration::create_admin_client;
 use crate::fixture::{CHUNK_BYTES, KillOnDrop, TestCluster, generate_content, wait_until};
 
 const PATH: &str = "/data/file";
@@ -360,4 +361,26 @@ fn request_without_capability(cluster: &TestCluster, credential_path: PathBuf) -
         };
         [is_served, exchange.count_cached_bytes(vec![blob_id], Default::default()).await.is_ok()]
     })
+}
+
+#[test]
+fn status_counts_no_block_that_an_edit_has_overwritten() {
+    const CHANGED_BYTES: usize = 8 << 20;
+    let (_directory, cluster, _) = start_cluster();
+    warm_cache(&cluster);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let (client, path) = (create_admin_client(&cluster, &runtime), PATH.parse().unwrap());
+    runtime.block_on(async {
+        let (base, unchanged) =
+            (client.stat(&path).await.unwrap(), CHANGED_BYTES as u64..FILE_BYTES as u64);
+        let splice = client.prepare_splice(&base, &[unchanged], base.size).await.unwrap();
+        let mut upload = client.start_upload(&path.volume, 0);
+        upload.write(&generate_content("changed", CHANGED_BYTES)).await.unwrap();
+        let mut content = upload.finish().await.unwrap();
+        content.set_splice(splice);
+        client.commit(&path, content, Default::default()).await.unwrap();
+    });
+    let report = cluster.run(&["cache", "status", "--json", PATH]).expect_json();
+    assert_eq!(report["cached_bytes"], FILE_BYTES - CHANGED_BYTES);
+    warm_cache(&cluster);
 }

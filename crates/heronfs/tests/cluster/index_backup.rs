@@ -159,6 +159,12 @@ fn export_plaintext(cluster: &TestCluster) -> Vec<u8> {
     export
 }
 
+fn decrypt_export(cluster: &TestCluster, name: &str) -> Vec<u8> {
+    let key = fs::read_to_string(cluster.get_local_path("key")).unwrap();
+    let identity: Identity = key.lines().last().unwrap().parse().unwrap();
+    age::decrypt(&identity, &fs::read(cluster.get_local_path(name)).unwrap()).unwrap()
+}
+
 /// Imports `export`, and stops between its last page and the forced recovery.
 fn interrupt_import(cluster: &TestCluster, export: &[u8]) {
     let runtime = Runtime::new().unwrap();
@@ -178,14 +184,11 @@ fn interrupt_import(cluster: &TestCluster, export: &[u8]) {
 #[test]
 fn import_that_stops_after_its_last_page_serves_nothing_and_a_repeat_restores_the_snapshots() {
     let cluster = TestCluster::start(3);
-    let recipient = create_key(&cluster, "key");
     cluster.put("/data/run/file", b"first");
     cluster.run(&["snapshot", "create", "/data/run", "s"]).expect_success();
     cluster.put("/data/run/file", b"second");
-    for (volume, file) in [("data", "data.age"), ("/", "root.age")] {
-        cluster.run(&["volume", "export", volume, file, &recipient]).expect_success();
-    }
-    let export = export_plaintext(&cluster);
+    export_indexes(&cluster);
+    let export = decrypt_export(&cluster, "data.age");
     destroy_indexes(&cluster, &[0, 1, 2]);
     interrupt_import(&cluster, &export);
     assert_eq!(cluster.run(&["ls", "/data", "--timeout=5s"]).exit_code(), Some(4));
