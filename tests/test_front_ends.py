@@ -44,7 +44,7 @@ def test_content_and_modification_time_agree(
     if writer.startswith("s3"):
         assert changed_ns == modified_ns
     else:
-        assert head["Metadata"]["mtime"].replace(".", "") == str(modified_ns)
+        assert int(head["Metadata"]["mtime"].replace(".", "")) == modified_ns
 
 
 def test_rclone_and_the_mount_share_the_modification_time(mount, s3, prefix, tmp_path):
@@ -54,4 +54,6 @@ def test_rclone_and_the_mount_share_the_modification_time(mount, s3, prefix, tmp
     mounted = mount / BUCKET / prefix / "file"
     assert mounted.stat().st_mtime_ns == 1_700_000_000_123_456_789
     os.utime(mounted, ns=(0, 5 * NANOSECONDS))
-    assert s3.head_object(Bucket=BUCKET, Key=f"{prefix}/file")["Metadata"]["mtime"] == "5.000000000"
+    assert (
+        s3.head_object(Bucket=BUCKET, Key=f"{prefix}/file")["Metadata"]["mtime"] == "05.000000000"
+    )

@@ -64,3 +64,9 @@ def test_holders_with_hung_disks_are_not_awaited(cluster):
 def test_silent_holder_is_not_counted(cluster):
     with pause_processes(cluster.list_peer_process_ids()[:1]):
         assert run_fsck(cluster, "/data/tree")[0] == {"2": FILE_COUNT}
+
+
+def test_repeated_put_stores_nothing_again_on_slow_disks(cluster, tmp_path):
+    set_read_delay(cluster, SLOW_READ_MS // 2)
+    result = cluster.run("put", "-r", "--json", tmp_path / "source", "/data/tree")
+    assert json.loads(result.stdout)["skipped_count"] == FILE_COUNT

@@ -244,7 +244,7 @@ def test_object_reports_the_modification_time_that_a_mount_sets(s3, directory, p
     s3.put_object(Bucket=BUCKET, Key=f"{prefix}/file")
     os.utime(directory / "file", (0, 5))
     assert s3.head_object(Bucket=BUCKET, Key=f"{prefix}/file")["Metadata"] == {
-        "mtime": "5.000000000"
+        "mtime": "05.000000000"
     }
 
 

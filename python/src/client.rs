@@ -11,6 +11,7 @@ use futures::TryStreamExt;
 use heronfs_client::{
     Attributes, Client, Condition, Credential, EntryKind, Error, OpenOptions, RemotePath,
     RemoveMode, Result, VersionId, WriteOptions, compute_download_concurrency,
+    repeat_expired_upload,
 };
 use heronfs_config::{GlobalArguments, Settings, create_seed_resolver};
 use heronfs_proto::index::IndexError;
@@ -133,11 +134,11 @@ impl PythonClient {
     fn build_transfer<Call: Future<Output = Result<heronfs_client::Entry>> + Send + 'static>(
         &self,
         path: &str,
-        call: impl FnOnce(Client, RemotePath) -> Call + Send + 'static,
+        call: impl Fn(Client, RemotePath) -> Call + Send + Sync + 'static,
     ) -> PyResult<Operation> {
         self.build_operation(path, |state, path| async move {
             let _permit = acquire_permit(state.transfer_permits).await;
-            Ok(call(state.client, path).await?.version.0)
+            Ok(repeat_expired_upload(|| call(state.client.clone(), path.clone())).await?.version.0)
         })
     }
 }
@@ -242,7 +243,7 @@ impl PythonClient {
         self.build_operation(path, |ClientState { client, .. }, path| async move {
             let mut options = build_write_options(is_exclusive);
             options.attributes = client.check_destination(&path, options.condition).await?;
-            let upload = client.start_upload(&path.volume, 0);
+            let upload = client.with_extended_upload_timeouts().start_upload(&path.volume, 0);
             Ok(PythonUpload::new(client, path, Draft::Replacement(Box::new((upload, options)))))
         })
     }
@@ -260,20 +261,30 @@ impl PythonClient {
         data: PyBackedBytes,
         is_exclusive: bool,
     ) -> PyResult<Operation> {
-        self.build_transfer(path, move |client, path| async move {
-            let mut upload = client.start_upload_with_length(&path.volume, data.len() as u64);
-            upload.write(&data).await?;
-            client.commit(&path, upload.finish().await?, build_write_options(is_exclusive)).await
+        let data = Arc::new(data);
+        self.build_transfer(path, move |client, path| {
+            let data = data.clone();
+            async move {
+                let mut upload = client.start_upload_with_length(&path.volume, data.len() as u64);
+                upload.write(&data).await?;
+                client
+                    .commit(&path, upload.finish().await?, build_write_options(is_exclusive))
+                    .await
+            }
         })
     }
 
     fn put_file(&self, path: &str, local_path: PathBuf, is_exclusive: bool) -> PyResult<Operation> {
-        self.build_transfer(path, move |client, path| async move {
-            let (file, length) = open_local_file(&local_path)?;
-            let content = client.start_upload(&path.volume, length).finish_with_file(file).await?;
-            let attributes = content.file_attributes.clone();
-            let options = WriteOptions { attributes, ..build_write_options(is_exclusive) };
-            client.commit(&path, content, options).await
+        self.build_transfer(path, move |client, path| {
+            let local_path = local_path.clone();
+            async move {
+                let (file, length) = open_local_file(&local_path)?;
+                let content =
+                    client.start_upload(&path.volume, length).finish_with_file(file).await?;
+                let attributes = content.file_attributes.clone();
+                let options = WriteOptions { attributes, ..build_write_options(is_exclusive) };
+                client.commit(&path, content, options).await
+            }
         })
     }
 
@@ -286,24 +297,29 @@ impl PythonClient {
     ) -> PyResult<Operation> {
         let (source, version) = (parse_path(source)?, version.map(VersionId));
         let stream_budget = self.state.get_value()?.stream_budget.clone();
-        self.build_transfer(path, move |client, path| async move {
-            let mut options = build_write_options(is_exclusive);
-            if source.volume == path.volume {
-                let result = client.copy(&source, version, &path, options).await;
-                return check_links(&client, &source, result).await;
+        self.build_transfer(path, move |client, path| {
+            let (source, stream_budget) = (source.clone(), stream_budget.clone());
+            async move {
+                let mut options = build_write_options(is_exclusive);
+                if source.volume == path.volume {
+                    let result = client.copy(&source, version, &path, options).await;
+                    return check_links(&client, &source, result).await;
+                }
+                let result =
+                    client.open(&source, OpenOptions { version, ..Default::default() }).await;
+                let file = check_links(&client, &source, result).await?;
+                let size = file.entry().size;
+                let _permit = stream_budget.reserve_stream(size).await;
+                client.check_destination(&path, options.condition).await?;
+                options.attributes.mode =
+                    Some(client.compute_copy_mode(file.entry(), &path).await?);
+                let mut stream = file.allow_retained().read_range(0..size);
+                let mut upload = client.start_upload_with_length(&path.volume, size);
+                while let Some(bytes) = stream.next().await? {
+                    upload.write(&bytes).await?;
+                }
+                client.commit(&path, upload.finish().await?, options).await
             }
-            let result = client.open(&source, OpenOptions { version, ..Default::default() }).await;
-            let file = check_links(&client, &source, result).await?;
-            let size = file.entry().size;
-            let _permit = stream_budget.reserve_stream(size).await;
-            client.check_destination(&path, options.condition).await?;
-            options.attributes.mode = Some(client.compute_copy_mode(file.entry(), &path).await?);
-            let mut stream = file.allow_retained().read_range(0..size);
-            let mut upload = client.start_upload_with_length(&path.volume, size);
-            while let Some(bytes) = stream.next().await? {
-                upload.write(&bytes).await?;
-            }
-            client.commit(&path, upload.finish().await?, options).await
         })
     }
 

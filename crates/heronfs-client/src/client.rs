@@ -37,7 +37,10 @@ pub struct Client {
     shared: Arc<SharedState>,
     timeout: Duration,
     always_checks_quorum: bool,
+    pub(crate) extends_upload_timeouts: bool,
     required_lock: Option<LockId>,
+    /// Their requests are settled before each mutation, like those of this client.
+    related_clients: Option<Arc<[Client]>>,
 }
 
 struct SharedState {
@@ -121,13 +124,31 @@ impl Client {
             shared: Arc::new(shared),
             timeout,
             always_checks_quorum: false,
+            extends_upload_timeouts: false,
             required_lock: None,
+            related_clients: None,
         })
     }
 
     /// Returns a clone whose operations fail after `timeout` without progress.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { timeout, ..self.clone() }
+    }
+
+    /// Returns a clone for content that cannot be read again. From feature level 4, the index keeps its
+    /// uploads for as long as it waits in an outage, up to 7 days. It does so after a crash too.
+    pub fn with_extended_upload_timeouts(&self) -> Self {
+        Self { extends_upload_timeouts: true, ..self.clone() }
+    }
+
+    /// Returns a clone whose mutations also follow those of `clients` that have an unknown outcome. An
+    /// S3 endpoint has a client for each credential.
+    pub fn with_related_clients(&self, clients: Arc<[Client]>) -> Self {
+        Self { related_clients: Some(clients), ..self.clone() }
+    }
+
+    pub(crate) fn related_clients(&self) -> &[Client] {
+        self.related_clients.as_deref().unwrap_or_default()
     }
 
     /// Returns a clone that checks the index's quorum before every mutation without content, also

@@ -76,8 +76,8 @@ mod unsettled_requests;
 mod write;
 
 pub use admin::{
-    Conversion, CopyCache, ExportReader, FileHealth, FsckSummary, MemberStatus, PeerRelease,
-    RecoveryOutcome, RingCrawl, UpgradeStatus,
+    Conversion, CopyCache, CopyCounter, ExportReader, FileHealth, FsckSummary, MemberStatus,
+    PeerRelease, RecoveryOutcome, RingCrawl, UpgradeStatus,
 };
 pub use client::Client;
 pub use config::{ClientConfig, DEFAULT_TIMEOUT, Sharing};
@@ -105,4 +105,5 @@ pub use snapshots::{Difference, RestorationSummary};
 pub use write::{
     BackingFile, DirectoryReservation, NameReservation, PERMISSION_BITS, PutItem, PutSource,
     SpooledContent, StoredContent, TreePath, Upload, hash_file, read_attributes,
+    repeat_expired_upload,
 };

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::ready;
 use futures::stream::{self, Stream, TryStreamExt};
 use heronfs_proto::index::{
     Attributes, CommandId, Condition, Destination, Entry, IndexError, ListedEntry, ListedVersion,
@@ -14,7 +15,7 @@ use heronfs_proto::{BootTime, FeatureLevel};
 use crate::error::expect_reply;
 use crate::leases::wait_for_name_leases;
 use crate::sequence::list_file_chunks;
-use crate::{Client, Error, Result};
+use crate::{Client, Error, ErrorKind, Result};
 
 const FEATURE_LEVEL_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -343,8 +344,15 @@ impl Client {
         let needs_version = mode == RemoveMode::Recursive && condition == Condition::Always;
         let deadline = BootTime::now() + self.timeout();
         let (mut removed_count, mut condition) = (0, condition);
-        let has_id = mode == RemoveMode::Recursive && self.can_record_intent().await;
-        let command_id = has_id.then(|| CommandId(rand::random()));
+        let mut command_id = None;
+        if mode == RemoveMode::Recursive {
+            // The reply tells the client the feature level, also after an outage.
+            let is_directory = self.stat(path).await?.is_directory();
+            command_id = self.can_record_intent().await.then(|| CommandId(rand::random()));
+            if is_directory && command_id.is_some() {
+                Box::pin(self.check_unprotected_tree(path)).await?;
+            }
+        }
         loop {
             // The version of a directory identifies it, so every step removes from the same tree.
             let selects_tree = needs_version && removed_count == 0;
@@ -359,6 +367,11 @@ impl Client {
                 {
                     continue;
                 }
+                // A refusal would say that nothing has changed.
+                Err(error) if removed_count > 0 && error.kind() == ErrorKind::PermissionDenied => {
+                    let context = format!("the removal stopped after {removed_count} entries");
+                    return Err(Error::from_io(context, std::io::Error::other(error)));
+                }
                 result => result?,
             };
             let (entry_count, is_complete) = expect_reply!(
@@ -369,6 +382,22 @@ impl Client {
             if is_complete {
                 return Ok(removed_count);
             }
+        }
+    }
+
+    /// Fails if a file below `directory` is protected. The index would find it only in a later step.
+    async fn check_unprotected_tree(&self, directory: &RemotePath) -> Result<()> {
+        if self.list_protections(directory).try_next().await?.is_none() {
+            return Ok(());
+        }
+        // A tree that contains a protected directory is refused at once. In any other, one rule applies.
+        let files = self.list(directory, true).try_filter(|it| ready(!it.entry.is_directory()));
+        let oldest = files.try_fold(None, |oldest: Option<ListedEntry>, file| {
+            ready(Ok(oldest.into_iter().chain([file]).min_by_key(|it| it.entry.changed())))
+        });
+        match oldest.await? {
+            Some(file) => self.check_change(&directory.with_path(file.path)).await,
+            None => Ok(()),
         }
     }
 

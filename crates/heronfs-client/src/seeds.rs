@@ -35,10 +35,17 @@ impl SeedResolver {
         self.addresses.values().flatten().copied().collect()
     }
 
-    /// Resolves the names concurrently. It fails only if none resolves within `timeout`. A name
-    /// that does not resolve keeps its earlier addresses.
+    /// Resolves the names concurrently and repeatedly. It fails only if none resolves within
+    /// `timeout`. A name that does not resolve keeps its earlier addresses.
     pub async fn resolve_names(&mut self, timeout: Duration) -> Result<()> {
-        self.resolve_within(timeout, REMAINING_SEEDS_TIMEOUT).await
+        let start = Instant::now();
+        loop {
+            let remainder = timeout.saturating_sub(start.elapsed());
+            match self.resolve_within(remainder, REMAINING_SEEDS_TIMEOUT).await {
+                Err(_) if start.elapsed() + RETRY_INTERVAL < timeout => sleep(RETRY_INTERVAL).await,
+                result => return result,
+            }
+        }
     }
 
     async fn resolve_within(

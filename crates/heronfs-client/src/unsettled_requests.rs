@@ -16,7 +16,7 @@ use heronfs_routing::{CallId, Group, IndexCall, Output, Procedure};
 use parking_lot::Mutex;
 
 use crate::sequence::{MutateCall, MutationResults};
-use crate::{Client, Error, Result};
+use crate::{Client, Error, ErrorKind, Result};
 
 type CommitRecorder = Arc<dyn Fn(RequestId) -> io::Result<()> + Send + Sync>;
 
@@ -78,11 +78,24 @@ impl Drop for TrackedCall<'_> {
 }
 
 impl Client {
-    /// Returns once no failed or canceled mutation of this client can still be applied in `group`.
-    /// Every mutation starts with this. It sends nothing if all outcomes are known.
+    /// Returns once no failed or canceled mutation of this client, or of a related one, can still be
+    /// applied in `group`. Every mutation starts with this. It sends nothing if all outcomes are known.
     pub async fn settle_requests(&self, group: impl Into<Group>) -> Result<()> {
-        let (group, requests) = (&group.into(), &self.unsettled_requests().0);
-        let mut pending = requests.lock().clone();
+        let group = &group.into();
+        self.settle_own_requests(group).await?;
+        // Only the key that has sent a request can abort it.
+        for client in self.related_clients() {
+            match Box::pin(client.with_timeout(self.timeout()).settle_own_requests(group)).await {
+                // The index then denies that request too.
+                Err(error) if error.kind() == ErrorKind::PermissionDenied => {}
+                result => result?,
+            }
+        }
+        Ok(())
+    }
+
+    async fn settle_own_requests(&self, group: &Group) -> Result<()> {
+        let mut pending = self.unsettled_requests().0.lock().clone();
         pending.retain(|(group_key, _)| *group_key == group.ring_key());
         let aborts = pending.into_iter().map(|(_, request_id)| async move {
             match self.abort_request(group, request_id).await? {
@@ -147,5 +160,32 @@ impl Client {
         let recorder = COMMIT_RECORDER.try_with(Arc::clone).ok().filter(|_| call.is_commit());
         let tracked = TrackedCall { call, group_key, requests, recorder };
         self.create_call_driver().run_procedure(tracked).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use heronfs_proto::{ChunkSize, ClusterParameters};
+
+    use super::*;
+    use crate::ClientConfig;
+
+    #[tokio::test]
+    async fn mutation_waits_for_the_unsettled_request_of_a_related_client() {
+        let parameters = ClusterParameters { chunk_size: ChunkSize::DEFAULT, target_copies: 3 };
+        let credential = heronfs_net::create_cluster(parameters).unwrap().admin;
+        let silent_seed = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let config = ClientConfig::new(vec![silent_seed.local_addr().unwrap()]);
+        let [first, second] = [(); 2].map(|()| Client::new(&credential, config.clone()).unwrap());
+        let group = Group::from(&"data".parse::<Name>().unwrap());
+        let request = (group.ring_key(), RequestId { sequence: 1, nonce: 2 });
+        first.unsettled_requests().0.lock().insert(request);
+
+        let second = second.with_timeout(Duration::from_millis(100));
+        assert!(second.settle_requests(group.clone()).await.is_ok());
+        let result = second.with_related_clients([first].into()).settle_requests(group).await;
+        assert_eq!(result.unwrap_err().kind(), ErrorKind::Unavailable);
     }
 }

@@ -2,10 +2,12 @@
 
 use std::ops::Range;
 
+use std::time::Duration;
+
 use heronfs_proto::index::{
     BlobExtent, BlobKey, BlobManifest, BlobStatus, ChunkHashes, Content, Entry, IndexError,
-    MAX_BLOBS_PER_VERSION, MAX_HASH_COUNT, MAX_PENDING_UPLOADS, Reply, UPLOAD_TIMEOUT,
-    UploadRequest,
+    MAX_BLOBS_PER_VERSION, MAX_EXTRA_UPLOAD_TIMEOUT, MAX_HASH_COUNT, MAX_PENDING_UPLOADS, Reply,
+    UPLOAD_TIMEOUT, UploadRequest,
 };
 use heronfs_proto::{
     Access, BlobId, CHUNKS_PER_SEGMENT, Capability, Hash, Identity, MAX_CHUNKS_PER_BLOB, PeerId,
@@ -150,6 +152,16 @@ impl WritableState<'_> {
                 }
                 blob_ids
             }
+            &UploadRequest::ExtendTimeout { blob_id, extra_timeout_s } => {
+                check_argument(self.rules >= ReplayRules::LEVEL_4, "it needs feature level 4")?;
+                let limit_s = MAX_EXTRA_UPLOAD_TIMEOUT.as_secs();
+                check_limit("extra_timeout_s", extra_timeout_s.into(), limit_s)?;
+                if let Some(pending) = self.find_pending_blob(owner, blob_id)? {
+                    let pending = PendingBlob { extra_timeout_s, ..pending };
+                    self.put(keys::blob(blob_id), &BlobRecord::Pending(pending))?;
+                }
+                self.extend_uploads(owner, &[blob_id])?
+            }
             UploadRequest::AppendHashes(chunk_hashes) => {
                 let pending = self.store_chunk_hashes(owner, chunk_hashes)?;
                 self.put(keys::blob(chunk_hashes.blob_id), &BlobRecord::Pending(pending))?;
@@ -180,7 +192,7 @@ impl WritableState<'_> {
         for &blob_id in blob_ids {
             if let Some(pending) = self.find_pending_blob(owner, blob_id)? {
                 self.end_upload(blob_id, pending.deadline)?;
-                self.start_upload(blob_id, owner, pending.hash_count, pending.is_encrypted)?;
+                self.start_upload(blob_id, pending)?;
                 pending_blob_ids.push(blob_id);
             }
         }
@@ -219,7 +231,10 @@ impl WritableState<'_> {
             check_limit("the sequence number of a blob", sequence, BlobId::PACK_MARK - 1)?;
             self.header.epoch_blobs.insert(epoch, EpochBlobs::Allocated(sequence + 1));
             let blob_id = BlobId { volume_id, epoch, sequence: sequence | mark };
-            self.start_upload(blob_id, owner, 0, self.rules >= ReplayRules::LEVEL_4)?;
+            let (deadline, is_encrypted) = (self.header.clock, self.rules >= ReplayRules::LEVEL_4);
+            let pending =
+                PendingBlob { owner, deadline, hash_count: 0, is_encrypted, extra_timeout_s: 0 };
+            self.start_upload(blob_id, pending)?;
             let pending_count = self.header.usage.pending_upload_count;
             check_limit("the number of pending uploads", pending_count, MAX_PENDING_UPLOADS)?;
             blob_ids.push(blob_id);
@@ -227,22 +242,15 @@ impl WritableState<'_> {
         Ok(blob_ids)
     }
 
-    fn start_upload(
-        &mut self,
-        blob_id: BlobId,
-        owner: PeerId,
-        hash_count: u32,
-        is_encrypted: bool,
-    ) -> Result<()> {
-        let deadline = self.header.clock.add_duration(UPLOAD_TIMEOUT);
+    /// Stores `pending` with a new deadline.
+    fn start_upload(&mut self, blob_id: BlobId, pending: PendingBlob) -> Result<()> {
+        let extra_timeout = Duration::from_secs(pending.extra_timeout_s.into());
+        let deadline = self.header.clock.add_duration(UPLOAD_TIMEOUT + extra_timeout);
         self.header.usage.pending_upload_count += 1;
-        if is_encrypted {
-            self.add_pending_count(owner, 1)?;
+        if pending.is_encrypted {
+            self.add_pending_count(pending.owner, 1)?;
         }
-        self.put(
-            keys::blob(blob_id),
-            &BlobRecord::Pending(PendingBlob { owner, deadline, hash_count, is_encrypted }),
-        )?;
+        self.put(keys::blob(blob_id), &BlobRecord::Pending(PendingBlob { deadline, ..pending }))?;
         Ok(self.put(keys::upload_item(deadline, blob_id), &(deadline, blob_id))?)
     }
 

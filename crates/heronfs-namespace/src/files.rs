@@ -44,6 +44,7 @@ impl WritableState<'_> {
         attributes: &Attributes,
     ) -> Result<Entry> {
         let (location, existing) = self.prepare_destination(destination)?;
+        let existing = self.replace_empty_tree(&location, existing, destination.condition)?;
         let implicit_commit = destination.open_file.filter(|commit| commit.is_implicit);
         entry.implicit_writer = implicit_commit.map(|commit| commit.open_file_id.get_digest());
         entry.superseded_since = None;

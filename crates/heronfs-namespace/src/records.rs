@@ -180,6 +180,9 @@ pub(crate) struct PendingBlob {
     /// It was allocated from level 4, so its writer encrypts it unless that is release 0.2.0.
     #[serde(default, with = "Since::<4>")]
     pub is_encrypted: bool,
+    /// What its writer has added to the timeout.
+    #[serde(default, with = "Since::<4>")]
+    pub extra_timeout_s: u32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

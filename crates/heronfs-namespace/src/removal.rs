@@ -8,7 +8,7 @@ use heronfs_proto::path::VolumePath;
 
 use crate::ReplayRules;
 use crate::children::split_child_key;
-use crate::error::{Result, check_argument};
+use crate::error::{Failure, Result, check_argument};
 use crate::keys;
 use crate::records::Node;
 use crate::state::WritableState;
@@ -113,6 +113,32 @@ impl WritableState<'_> {
             entry_count += self.remove_implicit_parents(location)?;
         }
         Ok(Outcome::Removed { entry_count, is_complete })
+    }
+
+    /// From feature level 4, a file whose `condition` is the version of the directory `existing` replaces
+    /// that, if it has only directories that are no S3 objects. Returns the entry that remains.
+    pub fn replace_empty_tree(
+        &mut self,
+        location: &Location,
+        existing: Option<Node>,
+        condition: Condition,
+    ) -> Result<Option<Node>> {
+        let is_selected = |node: &Node| {
+            self.rules >= ReplayRules::LEVEL_4
+                && node.entry.is_directory()
+                && !location.path.is_root()
+                && condition == Condition::Version(node.entry.version)
+        };
+        if !existing.as_ref().is_some_and(is_selected) {
+            return Ok(existing);
+        }
+        match self.remove_entry(&location.path, condition, RemoveMode::EmptyTree, None) {
+            Ok(Outcome::Removed { is_complete: true, .. }) => Ok(None),
+            Ok(_) | Err(Failure::Refused(IndexError::NotEmpty(_))) => {
+                Err(self.refuse(IndexError::IsADirectory, &location.path))
+            }
+            Err(failure) => Err(failure),
+        }
     }
 
     /// From feature level 3, retains the S3 marker of `directory`, which stays, as a removed directory

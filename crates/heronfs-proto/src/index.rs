@@ -35,6 +35,7 @@ pub use slice::*;
 pub use snapshot::*;
 pub use striping::*;
 
+use crate::codec::Since;
 use crate::path::Name;
 use crate::{Access, BlobId, Capability, CapabilityTerms, Hash, VolumeId};
 
@@ -139,6 +140,15 @@ pub enum UploadRequest {
         blob_count: u32,
         /// See `Begin`.
         nonce: u128,
+    },
+    /// Lengthens the timeout of a pending blob, also after each later `KeepAlive`. The reply is that of a
+    /// `KeepAlive` for the blob. From feature level 4.
+    ExtendTimeout {
+        /// The blob.
+        blob_id: BlobId,
+        /// The addition to [`UPLOAD_TIMEOUT`], of at most [`MAX_EXTRA_UPLOAD_TIMEOUT`].
+        #[serde(default, with = "Since::<4>")]
+        extra_timeout_s: u32,
     },
 }
 

@@ -3,13 +3,13 @@
 
 use heronfs_client::{Client, Error, StoredContent, WriteOptions};
 use heronfs_proto::BootTime;
-use heronfs_proto::index::{Attributes, Condition, Entry, IndexError};
+use heronfs_proto::index::{Attributes, Condition, Entry, IndexError, VersionId};
 use hyper::HeaderMap;
 use s3s::dto::{ETag, ETagCondition};
 use s3s::{S3Error, S3Result, s3_error};
 
 use crate::conditions::ETagList;
-use crate::directories::remove_directory_without_objects;
+use crate::directories::{Obstacle, REMOVAL_RETRY_DELAY, resolve_directory};
 use crate::error::{convert_error, is_missing_object};
 use crate::object::ObjectKey;
 
@@ -47,11 +47,13 @@ pub(crate) struct ConditionalWrite<'a> {
     deadline: Option<BootTime>,
     /// Whether the last attempt failed because an entry exists.
     is_name_taken: bool,
+    /// The directory that the next attempt replaces.
+    empty_tree: Option<VersionId>,
 }
 
 impl<'a> ConditionalWrite<'a> {
     pub fn new(client: &'a Client, key: &'a ObjectKey, precondition: Precondition) -> Self {
-        Self { client, key, precondition, deadline: None, is_name_taken: false }
+        Self { client, key, precondition, deadline: None, is_name_taken: false, empty_tree: None }
     }
 
     /// Evaluates the precondition on `entry`, the current object, and returns the condition that
@@ -69,6 +71,7 @@ impl<'a> ConditionalWrite<'a> {
     /// Returns the condition of the next attempt.
     pub async fn resolve_condition(&self) -> S3Result<Condition> {
         match self.precondition {
+            _ if let Some(version) = self.empty_tree => Ok(Condition::Version(version)),
             Precondition::None => Ok(Condition::Always),
             Precondition::IfMatch(_) => self.require_entry(&self.key.get_entry(self.client).await?),
             Precondition::IfAbsent if !self.is_name_taken => Ok(Condition::Absent),
@@ -87,14 +90,20 @@ impl<'a> ConditionalWrite<'a> {
     pub async fn handle_failure(&mut self, error: Error) -> S3Result<()> {
         let is_exclusive = matches!(self.precondition, Precondition::IfAbsent);
         self.is_name_taken = matches!(error, Error::Index(IndexError::AlreadyExists(_)));
+        let refused_tree = self.empty_tree.take();
         match &error {
             Error::Index(IndexError::VersionMismatch { .. } | IndexError::NoSuchVersion { .. }) => {
             }
             Error::Index(IndexError::AlreadyExists(_)) if is_exclusive => {}
             Error::Index(IndexError::IsADirectory(_)) => {
-                let removal = remove_directory_without_objects(self.client, &self.key.path);
-                if !removal.await.map_err(convert_error)? {
-                    return Err(convert_error(error));
+                match resolve_directory(self.client, &self.key.path).await.map_err(convert_error)? {
+                    Obstacle::Objects => return Err(convert_error(error)),
+                    Obstacle::EmptyTree(version) => self.empty_tree = Some(version),
+                    Obstacle::None => {}
+                }
+                // A name in the tree is reserved for a file.
+                if refused_tree.is_some() {
+                    tokio::time::sleep(REMOVAL_RETRY_DELAY).await;
                 }
             }
             _ => return Err(convert_error(error)),

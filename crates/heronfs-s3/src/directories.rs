@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use heronfs_client::{Client, Error, Result};
+use heronfs_proto::FeatureLevel;
 use heronfs_proto::index::{
-    Attributes, Condition, Entry, IndexError, ListedEntry, Mutation, Outcome, RemoveMode,
+    Attributes, Condition, Entry, IndexError, ListedEntry, Mutation, Outcome, RemoveMode, VersionId,
 };
 use heronfs_proto::path::RemotePath;
 use hyper::header::CONTENT_TYPE;
@@ -14,7 +15,9 @@ use s3s::S3Result;
 use crate::conditional_write::{ConditionalWrite, Precondition, build_options};
 use crate::error::is_missing_object;
 
-const REMOVAL_RETRY_DELAY: Duration = Duration::from_millis(200);
+pub(crate) const REMOVAL_RETRY_DELAY: Duration = Duration::from_millis(200);
+/// The index removes 1,024 entries in one command.
+const MAX_REPLACED_DIRECTORY_COUNT: usize = 1000;
 
 /// Creates or replaces the marker at `path` under `condition`. A directory keeps its version when it
 /// becomes a marker or ceases to be one, so `replaces_marker` is a further condition.
@@ -66,34 +69,47 @@ pub(crate) async fn put_marker(
     }
 }
 
-/// Removes the directory `path` if it consists only of directories that are no objects, which an
-/// S3 client can neither see nor delete. Returns false if something else is in it, or may be.
-pub(crate) async fn remove_directory_without_objects(
-    client: &Client,
-    path: &RemotePath,
-) -> Result<bool> {
-    match remove_empty_tree(client, path).await {
-        // Another client has changed the tree or is about to, so the caller tries again.
+/// What a file must do about the directory at its key.
+pub(crate) enum Obstacle {
+    /// It has an object, or is one.
+    Objects,
+    /// It is this tree of directories that are no objects, which an S3 client can neither see nor
+    /// delete. A commit whose condition is that version replaces it.
+    EmptyTree(VersionId),
+    /// It is gone or has changed, so the write is repeated.
+    None,
+}
+
+/// Inspects the directory `path`. It removes an empty tree that a commit cannot replace.
+pub(crate) async fn resolve_directory(client: &Client, path: &RemotePath) -> Result<Obstacle> {
+    match inspect_tree(client, path).await {
+        // Another client has changed the tree or is about to.
         Err(Error::Index(IndexError::NotEmpty(_) | IndexError::VersionMismatch { .. })) => {
             tokio::time::sleep(REMOVAL_RETRY_DELAY).await;
-            Ok(true)
+            Ok(Obstacle::None)
         }
-        Err(error) if is_missing_object(&error) => Ok(true),
+        Err(error) if is_missing_object(&error) => Ok(Obstacle::None),
         result => result,
     }
 }
 
-async fn remove_empty_tree(client: &Client, path: &RemotePath) -> Result<bool> {
+async fn inspect_tree(client: &Client, path: &RemotePath) -> Result<Obstacle> {
     let root = client.stat(path).await?;
     if !root.is_plain_directory() {
-        return Ok(!root.is_directory());
+        return Ok(if root.is_directory() { Obstacle::Objects } else { Obstacle::None });
     }
-    let mut listing = client.list(path, true);
+    let (mut listing, mut directory_count) = (client.list(path, true), 1);
     while let Some(ListedEntry { entry, .. }) = listing.try_next().await? {
         if !entry.is_plain_directory() {
-            return Ok(false);
+            return Ok(Obstacle::Objects);
         }
+        directory_count += 1;
+    }
+    if client.network().get_feature_level() >= FeatureLevel::LEVEL_4
+        && directory_count <= MAX_REPLACED_DIRECTORY_COUNT
+    {
+        return Ok(Obstacle::EmptyTree(root.version));
     }
     client.remove(path, RemoveMode::EmptyTree, Condition::Version(root.version)).await?;
-    Ok(true)
+    Ok(Obstacle::None)
 }

@@ -22,9 +22,10 @@ pub(crate) struct Gateway {
 
 impl Gateway {
     pub fn new(accounts: Vec<Account>) -> Self {
+        let clients = Arc::from_iter(accounts.iter().map(|account| account.client.clone()));
         // S3 distinguishes a refused write (503) from one whose outcome is unknown (500).
         let accounts = accounts.into_iter().map(|account| {
-            let client = account.client.with_quorum_check();
+            let client = account.client.with_quorum_check().with_related_clients(clients.clone());
             (account.access_key.clone(), Account { client, ..account })
         });
         Self { accounts: Arc::new(accounts.collect()) }

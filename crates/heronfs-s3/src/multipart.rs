@@ -15,7 +15,7 @@ use crate::conditional_write::{ConditionalWrite, Precondition};
 use crate::copy::{check_source_conditions, copy_content, parse_copy_source};
 use crate::error::{convert_error, convert_unexpected_reply};
 use crate::listing::{KeyEncoder, clamp_limit};
-use crate::object::{ObjectKey, build_attributes, convert_time, parse_bucket};
+use crate::object::{ObjectKey, build_upload_attributes, convert_time, parse_bucket};
 use crate::read::open_object;
 use crate::request_body::store_body;
 
@@ -101,7 +101,7 @@ pub(crate) async fn create_upload(
     let path = ObjectKey::parse_file(&input.bucket, &input.key)?.path;
     let mutation = Mutation::CreateMultipart {
         path: path.path,
-        attributes: build_attributes(&request.headers),
+        attributes: build_upload_attributes(&request.headers),
     };
     let upload_id = match client.mutate(&path.volume, mutation).await.map_err(convert_error)? {
         Outcome::Multipart(upload_id) => upload_id,

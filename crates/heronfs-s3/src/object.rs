@@ -13,7 +13,7 @@ use heronfs_proto::hash_tree::hash_content;
 use heronfs_proto::index::{Attributes, Entry, UnixTime};
 use heronfs_proto::path::{Name, PathError, RemotePath, VolumePath};
 use hyper::HeaderMap;
-use hyper::header::{CONTENT_ENCODING, CONTENT_TYPE, HeaderName, HeaderValue};
+use hyper::header::{CONTENT_ENCODING, CONTENT_TYPE, HeaderName, HeaderValue, USER_AGENT};
 use s3s::dto::{ETag, Owner, Timestamp};
 use s3s::{S3Result, s3_error};
 
@@ -141,10 +141,15 @@ fn parse_mtime(text: &str) -> Option<UnixTime> {
     format!("{seconds}{fraction:0<9.9}").parse().ok().filter(|_| !seconds.is_empty()).map(UnixTime)
 }
 
+/// The leading zero marks the time as this endpoint's, and changes no number.
 fn format_mtime(time: UnixTime) -> String {
     let (sign, magnitude) = (if time.0 < 0 { "-" } else { "" }, time.0.unsigned_abs());
     let unit = NANOSECONDS_PER_SECOND.unsigned_abs();
-    format!("{sign}{}.{:09}", magnitude / unit, magnitude % unit)
+    format!("{sign}0{}.{:09}", magnitude / unit, magnitude % unit)
+}
+
+fn is_formatted_mtime(text: &str) -> bool {
+    parse_mtime(text).is_some_and(|time| format_mtime(time) == text)
 }
 
 fn is_stored_header(name: &str) -> bool {
@@ -173,6 +178,21 @@ pub(crate) fn build_attributes(headers: &HeaderMap) -> Attributes {
     }
     let modified = metadata.get(MTIME_HEADER).and_then(|text| parse_mtime(text));
     Attributes { mode: None, modified, metadata: Some(metadata) }
+}
+
+/// Like [`build_attributes`], for new content. A client that passes on the metadata of a read would
+/// give that the old modification time. rclone does so only for the parts of a copy.
+pub(crate) fn build_upload_attributes(headers: &HeaderMap) -> Attributes {
+    let mut attributes = build_attributes(headers);
+    let is_rclone = headers.get(USER_AGENT).is_some_and(|it| it.as_bytes().starts_with(b"rclone/"));
+    if let Some(metadata) = &mut attributes.metadata
+        && metadata.get(MTIME_HEADER).is_some_and(|text| is_formatted_mtime(text))
+        && !is_rclone
+    {
+        metadata.remove(MTIME_HEADER);
+        attributes.modified = None;
+    }
+    attributes
 }
 
 /// Returns a value that a copy of the file `entry` keeps, and that every change of content changes.

@@ -15,7 +15,7 @@ use crate::conditional_write::{ConditionalWrite, Precondition};
 use crate::conditions::ETagList;
 use crate::directories::put_marker;
 use crate::error::is_missing_object;
-use crate::object::{ObjectKey, build_attributes, check_version_id, get_etag};
+use crate::object::{ObjectKey, build_upload_attributes, check_version_id, get_etag};
 use crate::request_body::store_body;
 
 const MAX_DELETE_COUNT: usize = 1000;
@@ -35,7 +35,7 @@ pub(crate) async fn put_object(
     let (content, checksum) = store_body(client, &key.path.volume, &request, body).await?;
     let mut write =
         ConditionalWrite::new(client, &key, Precondition::from_headers(&request.headers)?);
-    let attributes = build_attributes(&request.headers);
+    let attributes = build_upload_attributes(&request.headers);
     let entry = if key.is_directory && content.length() == 0 {
         put_marker(&mut write, &attributes).await?
     } else {

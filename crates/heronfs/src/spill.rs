@@ -1,5 +1,7 @@
 //! A sorted map in bounded memory, for the commands on trees of any size.
 
+mod checked_file;
+
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::marker::PhantomData;
@@ -16,6 +18,7 @@ use redb::{Database, ReadableTable, Table, TableDefinition, WriteTransaction};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use self::checked_file::CheckedFile;
 use crate::exit::exit_with_result;
 
 /// A larger map moves to a temporary file, and then caches this much of it.
@@ -153,7 +156,7 @@ struct TemporaryTable {
 
 impl TemporaryTable {
     fn create() -> anyhow::Result<Self> {
-        let backend = redb::backends::FileBackend::new(create_temporary_file()?);
+        let backend = CheckedFile::new(create_temporary_file()?);
         let mut builder = Database::builder();
         let database = builder.set_cache_size(MAX_MEMORY_BYTES).create_with_backend(backend)?;
         Ok(Self { transaction: database.begin_write()?, _database: database })

@@ -18,7 +18,8 @@ use heronfs_proto::path::RemotePath;
 use heronfs_proto::{ChunkBitmap, ChunkId, Hash, MIN_COPIES, SegmentId};
 
 pub use self::copy_cache::CopyCache;
-use self::copy_counter::{ConfirmedCopies, CopyCounter, has_minimum};
+pub use self::copy_counter::CopyCounter;
+use self::copy_counter::{ConfirmedCopies, has_minimum};
 use self::listing::{Batch, PARTS_PER_BATCH};
 use crate::sequence::{Copies, list_file_chunks};
 use crate::{Client, ErrorKind, Result};

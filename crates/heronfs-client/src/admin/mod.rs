@@ -20,7 +20,7 @@ use std::time::Duration;
 pub use conversion::Conversion;
 pub use crawl::RingCrawl;
 pub use export_format::ExportReader;
-pub use fsck::{CopyCache, FileHealth, FsckSummary};
+pub use fsck::{CopyCache, CopyCounter, FileHealth, FsckSummary};
 pub use recovery::{MemberStatus, RecoveryOutcome};
 pub use upgrade::{PeerRelease, UpgradeStatus};
 

@@ -3,7 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use heronfs_proto::index::{IndexRequest, UploadRequest};
+use heronfs_proto::index::{
+    IndexRequest, MAX_EXTRA_UPLOAD_TIMEOUT, UPLOAD_KEEP_ALIVE_INTERVAL, UPLOAD_TIMEOUT,
+    UploadRequest,
+};
 use heronfs_proto::path::Name;
 use heronfs_proto::{BlobId, BootTime, FeatureLevel};
 use parking_lot::Mutex;
@@ -11,7 +14,7 @@ use tokio::sync::OwnedMutexGuard;
 
 use crate::error::expect_reply;
 use crate::sequence::{Allocation, QUOTA_CHECK_BYTES, SPARE_LIFETIME, VolumeSpares};
-use crate::{Client, Group, Result};
+use crate::{Client, Error, Group, Result};
 
 type SharedSpares = Arc<tokio::sync::Mutex<VolumeSpares>>;
 
@@ -54,7 +57,26 @@ impl Client {
         } else {
             self.take_spare_blob(volume, is_small).await?
         };
-        expect_reply!(allocation, Some(allocation) => allocation)
+        self.extend_timeout(expect_reply!(allocation, Some(allocation) => allocation)?).await
+    }
+
+    async fn extend_timeout(&self, allocation: Allocation) -> Result<Allocation> {
+        // The last keep-alive can precede an outage by its interval.
+        let extra_timeout = (self.timeout().saturating_add(2 * UPLOAD_KEEP_ALIVE_INTERVAL))
+            .saturating_sub(UPLOAD_TIMEOUT)
+            .min(MAX_EXTRA_UPLOAD_TIMEOUT);
+        let (blob_id, extra_timeout_s) = (allocation.blob_id, extra_timeout.as_secs() as u32);
+        if !self.extends_upload_timeouts
+            || extra_timeout_s == 0
+            || self.network().get_feature_level() < FeatureLevel::LEVEL_4
+        {
+            return Ok(allocation);
+        }
+        let request =
+            IndexRequest::Upload(UploadRequest::ExtendTimeout { blob_id, extra_timeout_s });
+        let requested_at = BootTime::now();
+        let reply = Box::pin(self.call_index(blob_id.volume_id, request)).await?;
+        Allocation::list_from_reply(reply, requested_at)?.pop().ok_or(Error::UploadExpired(blob_id))
     }
 
     async fn take_spare_blob(&self, volume: &Name, is_small: bool) -> Result<Option<Allocation>> {

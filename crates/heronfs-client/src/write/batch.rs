@@ -9,6 +9,7 @@ use heronfs_net::ControlPool;
 use heronfs_proto::codec::measure_encoded_size;
 use heronfs_proto::index::{Entry, MAX_BATCH_LENGTH, MAX_PAGE_BYTES, Mutation, UnixTime};
 use heronfs_proto::path::RemotePath;
+use tokio::task::spawn_blocking;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::chunk_sender::join_task;
@@ -141,7 +142,11 @@ impl Client {
             }
             _ => Ok(()),
         };
-        let file = local.open_regular_file().map_err(wrap_error)?;
+        let open_file = {
+            let local = local.clone();
+            move || local.open_clean_file()
+        };
+        let file = join_task(spawn_blocking(open_file).await)?.map_err(wrap_error)?;
         if expected.is_some() {
             let metadata = file.metadata().map_err(wrap_error)?;
             require_unchanged(metadata.len(), read_attributes(&metadata).modified)?;

@@ -21,6 +21,21 @@ use crate::{Client, Error, Result, WriteOptions};
 /// An upload that has missed a keep-alive may have expired.
 const MAX_PENDING_AGE: Duration = UPLOAD_KEEP_ALIVE_INTERVAL.saturating_mul(2);
 
+/// Runs `store`, which uploads and commits content, again if the index has ended its upload. It does so
+/// when a writer is cut off for 10 minutes, which a longer timeout outlasts.
+pub async fn repeat_expired_upload<T, Store: Future<Output = Result<T>>>(
+    mut store: impl FnMut() -> Store,
+) -> Result<T> {
+    loop {
+        let start = BootTime::now();
+        match store().await {
+            // An earlier end has another cause, which a repeat would have too.
+            Err(Error::UploadExpired(_)) if BootTime::now() - start > MAX_PENDING_AGE => {}
+            result => return result,
+        }
+    }
+}
+
 /// Content that peers store but that is not yet committed. Dropping it discards it, and so does
 /// the index after some minutes.
 pub struct StoredContent {

@@ -14,7 +14,8 @@ use blake3::hazmat::HasherExt;
 use heronfs_proto::Hash;
 use heronfs_proto::hash_tree::merge_root;
 use heronfs_proto::index::{Attributes, UnixTime};
-use rustix::fs::{Mode, OFlags, fstatfs, openat};
+use rustix::fs::{Mode, OFlags, fdatasync, fstatfs, openat};
+use rustix::io::Errno;
 
 /// The mode bits that are transferred. Set-user-ID and set-group-ID would change their meaning.
 pub const PERMISSION_BITS: u32 = 0o777;
@@ -66,24 +67,43 @@ impl TreePath {
         is_regular.then_some(file).ok_or_else(|| io::Error::other("it is not a regular file"))
     }
 
+    /// Like [`Self::open_regular_file`], for a reader that later takes the same timestamps for the same
+    /// content. A store through a mapping updates them only if its page is clean, so this writes the
+    /// dirty pages back, unless the file is known to have no writer. That has no effect on tmpfs.
+    pub fn open_clean_file(&self) -> io::Result<File> {
+        let file = self.open_regular_file()?;
+        if is_local(&file) && !has_no_writer(&file) {
+            match fdatasync(&file) {
+                // The lower layer of an overlay can be an image.
+                Err(Errno::INVAL | Errno::ROFS) => {}
+                result => result?,
+            }
+        }
+        Ok(file)
+    }
+
     /// Returns whether a process is known to have the file open for writing. The kernel tells that
     /// only to the file's owner. A network file system refuses leases for other causes too.
     pub fn is_open_for_writing(&self) -> bool {
-        let local_types = [
-            libc::EXT4_SUPER_MAGIC,
-            libc::XFS_SUPER_MAGIC,
-            libc::BTRFS_SUPER_MAGIC,
-            libc::F2FS_SUPER_MAGIC,
-            libc::OVERLAYFS_SUPER_MAGIC,
-            libc::TMPFS_MAGIC,
-            ZFS_SUPER_MAGIC as _,
-        ];
         self.open_regular_file().is_ok_and(|file| {
-            fstatfs(&file).is_ok_and(|status| local_types.contains(&(status.f_type as _)))
+            is_local(&file)
                 && !probe_read_lease(&file)
                 && io::Error::last_os_error().kind() == io::ErrorKind::WouldBlock
         })
     }
+}
+
+fn is_local(file: &File) -> bool {
+    let local_types = [
+        libc::EXT4_SUPER_MAGIC,
+        libc::XFS_SUPER_MAGIC,
+        libc::BTRFS_SUPER_MAGIC,
+        libc::F2FS_SUPER_MAGIC,
+        libc::OVERLAYFS_SUPER_MAGIC,
+        libc::TMPFS_MAGIC,
+        ZFS_SUPER_MAGIC as _,
+    ];
+    fstatfs(file).is_ok_and(|status| local_types.contains(&(status.f_type as _)))
 }
 
 /// Returns the permissions and the modification time of a local file.
@@ -150,10 +170,15 @@ pub(super) fn has_changed(before: &Metadata, after: &Metadata) -> bool {
 /// them. On tmpfs a later writer can too, and on overlayfs a lease does not detect a mapping.
 /// A change also keeps a `ctime` that is within the current tick of the file system's clock.
 pub(super) fn has_reliable_timestamps(file: &File, metadata: &Metadata) -> bool {
-    let reliable_types = [libc::EXT4_SUPER_MAGIC, libc::XFS_SUPER_MAGIC, libc::BTRFS_SUPER_MAGIC];
     let now_seconds = UnixTime::now().0 / 1_000_000_000;
-    now_seconds - metadata.ctime() > MAX_TIMESTAMP_TICK_SECONDS
-        && fstatfs(file).is_ok_and(|status| reliable_types.contains(&(status.f_type as _)))
+    now_seconds - metadata.ctime() > MAX_TIMESTAMP_TICK_SECONDS && has_no_writer(file)
+}
+
+/// Returns whether `file` is known to have no writable descriptor or mapping, on a file system on
+/// which a later one updates the timestamps.
+fn has_no_writer(file: &File) -> bool {
+    let reliable_types = [libc::EXT4_SUPER_MAGIC, libc::XFS_SUPER_MAGIC, libc::BTRFS_SUPER_MAGIC];
+    fstatfs(file).is_ok_and(|status| reliable_types.contains(&(status.f_type as _)))
         && probe_read_lease(file)
 }
 

@@ -30,7 +30,7 @@ pub use backing_file::BackingFile;
 pub use batch::{PutItem, PutSource};
 pub(crate) use batch::{compute_batch_length, compute_concurrency};
 pub(crate) use chunk_sender::join_task;
-pub use commit::StoredContent;
+pub use commit::{StoredContent, repeat_expired_upload};
 pub use directory_reservation::DirectoryReservation;
 use heronfs_net::Network;
 use heronfs_transfer::{BufferPool, Bundler, Uploader};

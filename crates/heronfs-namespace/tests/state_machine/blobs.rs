@@ -49,6 +49,24 @@ fn hashes_of_a_large_blob_are_appended_and_read_in_pages() {
 }
 
 #[test]
+fn upload_with_an_extended_timeout_outlasts_an_outage_after_any_keep_alive() {
+    let mut group = Group::create_volume();
+    let blob_id = group.begin_upload();
+    let extend_timeout = |extra_timeout_s| {
+        IndexRequest::Upload(UploadRequest::ExtendTimeout { blob_id, extra_timeout_s })
+    };
+    assert!(group.apply_request(extend_timeout(u32::MAX)).is_err());
+    group.apply_request(extend_timeout(2 * UPLOAD_TIMEOUT.as_secs() as u32)).unwrap();
+    for _ in 0..2 {
+        group.advance_time(UPLOAD_TIMEOUT * 2);
+        assert_ne!(group.get_blob_status(blob_id), BlobStatus::Dead);
+        group.apply_request(IndexRequest::Upload(UploadRequest::KeepAlive(vec![blob_id]))).unwrap();
+    }
+    group.advance_time(UPLOAD_TIMEOUT * 3);
+    assert_eq!(group.get_blob_status(blob_id), BlobStatus::Dead);
+}
+
+#[test]
 fn writer_paused_past_the_upload_timeout_is_refused() {
     let mut group = Group::create_volume();
     let (active, paused) = (group.begin_upload(), group.begin_upload());

@@ -41,6 +41,8 @@ pub const MAX_CREDENTIAL_NAME_BYTES: usize = 255;
 
 /// A pending upload is dead after this long without a keep-alive.
 pub const UPLOAD_TIMEOUT: Duration = Duration::from_secs(600);
+/// The limit on what a writer can add to that.
+pub const MAX_EXTRA_UPLOAD_TIMEOUT: Duration = Duration::from_secs(7 * 24 * 3600);
 /// The interval at which a writer sends keep-alives.
 pub const UPLOAD_KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(60);
 /// A client may resolve a directory's name from an answer for this long after it sent the query.

@@ -2,7 +2,7 @@
 
 use anyhow::{Context as _, ensure};
 use futures::StreamExt;
-use heronfs_client::Client;
+use heronfs_client::{Client, CopyCounter, Error, has_same_content};
 use serde_json::json;
 
 use super::sync::TreeArguments;
@@ -13,19 +13,39 @@ use crate::transfer::{
     ItemOutcome, TransferSummary, compute_concurrency, isolate_unavailable_file,
 };
 use crate::tree::{
-    Location, Pair, REMOTE_PREFIX, Root, WalkOptions, compare_content, stream_pairs,
+    Location, Node, Pair, REMOTE_PREFIX, Root, WalkOptions, compare_content, stream_pairs,
 };
+
+/// The index has the hashes of a file also after its chunks are lost.
+async fn require_copies(counter: &CopyCounter, nodes: [&Node; 2]) -> Result<(), Error> {
+    let mut entries = Vec::from_iter(nodes.into_iter().filter_map(|node| node.entry.as_deref()));
+    entries.dedup_by(|left, right| left.blobs == right.blobs && has_same_content(left, right));
+    for entry in entries.into_iter().filter(|entry| entry.is_file() && entry.size > 0) {
+        if counter.count_file_copies(entry).await? == 0 {
+            return Err(Error::Unavailable("a chunk has no live copy".to_owned()));
+        }
+    }
+    Ok(())
+}
 
 /// Returns the name of the difference of `pair`, if it has one.
 async fn find_difference(
     client: &Client,
+    counter: &CopyCounter,
     roots: [&Root; 2],
     pair: &Pair,
 ) -> anyhow::Result<Option<&'static str>> {
     let (Some(source), Some(destination)) = (&pair.source, &pair.destination) else {
         return Ok(Some(if pair.source.is_some() { "missing" } else { "extra" }));
     };
-    match compare_content(client, roots, &pair.key, [source, destination]).await {
+    let compare_files = async {
+        let is_equal = compare_content(client, roots, &pair.key, [source, destination]).await?;
+        if is_equal {
+            require_copies(counter, [source, destination]).await?;
+        }
+        anyhow::Ok(is_equal)
+    };
+    match compare_files.await {
         Ok(is_equal) => Ok((!is_equal).then_some("differs")),
         Err(error) => {
             let probe = async {
@@ -51,11 +71,12 @@ pub async fn run(arguments: TreeArguments, context: &Context) -> anyhow::Result<
     let client = &context.connect().await?;
     client.expect_single_pass();
     let roots = [&source.open_tree(client).await?, &destination.open_tree(client).await?];
+    let counter = &client.create_copy_counter().await;
     let options = WalkOptions { excluded: exclude.into(), includes_extra_entries: true };
     let (pairs, walk) = stream_pairs(client, roots[0].clone(), Some(roots[1].clone()), options);
     let differences = pairs.map(async |pair| {
         let pair = pair?;
-        anyhow::Ok((find_difference(client, roots, &pair).await?, pair.key))
+        anyhow::Ok((find_difference(client, counter, roots, &pair).await?, pair.key))
     });
     let (mut output, mut difference_count) = (context.open_output(), 0u64);
     let outcomes = differences.buffered(compute_concurrency()).map(|result| match result? {

@@ -1,12 +1,13 @@
 //! `heronfs cp`
 
-use anyhow::ensure;
+use anyhow::{anyhow, ensure};
 use clap::Args;
-use futures::TryStreamExt;
 use futures::future::{Either, ready, try_join};
-use heronfs_client::{Client, Error, ErrorKind, OpenOptions, WriteOptions};
+use futures::{TryStreamExt, stream};
+use heronfs_client::{Client, Error, ErrorKind, OpenOptions, WriteOptions, repeat_expired_upload};
 use heronfs_proto::index::{
-    Attributes, DEFAULT_DIRECTORY_MODE, Entry, EntryKind, IndexError, ListedEntry, VersionId,
+    Attributes, DEFAULT_DIRECTORY_MODE, Entry, EntryKind, IndexError, ListedEntry, UnixTime,
+    VersionId,
 };
 use heronfs_proto::path::RemotePath;
 
@@ -17,6 +18,7 @@ use crate::remote_target::RemoteTarget;
 use crate::transfer::{
     ItemOutcome, TransferSummary, follow_replacements, isolate_unavailable_file,
 };
+use crate::tree::list_recent_renames;
 
 const MAX_CONCURRENT_COPIES: usize = 64;
 /// A copy between volumes buffers its read and its write.
@@ -59,11 +61,18 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
         let error = Error::from(IndexError::AlreadyExists(from.to_string()));
         return Err(anyhow::Error::from(error).context(format!("cannot copy {from} into itself")));
     }
+    let start_time = UnixTime::now();
+    let renames = list_recent_renames(&client, &from, start_time).await?;
     let may_replace = !client.stat(&to).await.is_err_and(|it| it.kind() == ErrorKind::NotFound);
     copy_entry(&client, &from, &entry, &to, may_replace).await?;
     let copy_descendant = async |ListedEntry { path, entry }| {
         let destination = to.join(path.strip_prefix(&from.path).unwrap_or_default())?;
         let source = from.with_path(path);
+        // `cp -r /v/t/run /v/t` would write the entries of `run/run` over those of `run`.
+        ensure!(
+            is_transfer || destination.path.strip_prefix(&from.path).is_none(),
+            "cannot copy {source} to {destination}, which is a part of the source"
+        );
         let copy = async |entry: &Entry| {
             Ok(copy_entry(&client, &source, entry, &destination, may_replace).await?)
         };
@@ -83,7 +92,15 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
     };
     let results = client.list(&from, true).err_into().and_then(prepare_copy);
     let concurrency = if is_transfer { MAX_CONCURRENT_TRANSFERS } else { MAX_CONCURRENT_COPIES };
-    let summary = TransferSummary::collect(results.try_buffer_unordered(concurrency)).await?;
+    let mut summary = TransferSummary::collect(results.try_buffer_unordered(concurrency)).await?;
+    // The cursor of a listing is a path, so it misses an entry that is moved behind it.
+    let later_renames = list_recent_renames(&client, &from, start_time).await?;
+    if let Some(rename) = later_renames.last().filter(|&it| Some(it) != renames.last()) {
+        let path = from.with_path(rename.destination.clone());
+        let error =
+            anyhow!("{path} was moved during the copy, which may lack it; repeat the command");
+        summary.add_all(stream::iter([Err(error)])).await?;
+    }
     drop(progress);
     summary.report(context)
 }
@@ -115,15 +132,18 @@ async fn copy_entry(
             client.copy(from, version, to, options).await
         }
         EntryKind::File | EntryKind::SplicedFile { .. } => {
-            let mut stream =
-                client.read(from, OpenOptions { version, ..OpenOptions::default() }).await?;
-            let mut upload = client.start_upload_with_length(&to.volume, entry.size);
-            while let Some(bytes) = stream.next().await? {
-                upload.write(&bytes).await?;
-            }
-            let mut content = upload.finish().await?;
-            content.etag = entry.etag.clone();
-            client.commit(to, content, options).await
+            let transfer_content = || async {
+                let mut stream =
+                    client.read(from, OpenOptions { version, ..OpenOptions::default() }).await?;
+                let mut upload = client.start_upload_with_length(&to.volume, entry.size);
+                while let Some(bytes) = stream.next().await? {
+                    upload.write(&bytes).await?;
+                }
+                let mut content = upload.finish().await?;
+                content.etag = entry.etag.clone();
+                client.commit(to, content, options.clone()).await
+            };
+            repeat_expired_upload(transfer_content).await
         }
     }
 }

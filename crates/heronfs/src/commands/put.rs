@@ -2,13 +2,13 @@
 
 use std::ffi::{OsStr, OsString};
 use std::fs::File;
-use std::io::{self, Seek};
+use std::io::{self, Seek, SeekFrom};
 use std::os::fd::AsFd;
 use std::path::Path;
 
 use anyhow::{Context as _, bail, ensure};
 use clap::Args;
-use heronfs_client::{Client, StoredContent, Upload, WriteOptions};
+use heronfs_client::{Client, Error, StoredContent, Upload, WriteOptions, repeat_expired_upload};
 use heronfs_proto::index::{Attributes, Condition, Entry, VersionId};
 use heronfs_proto::path::RemotePath;
 
@@ -93,17 +93,18 @@ async fn commit_content(
     remote: &RemotePath,
     content: StoredContent,
     attributes: Attributes,
-) -> anyhow::Result<Entry> {
-    if let Some(Size(size)) = arguments.size {
-        let length = content.length();
-        ensure!(
-            length == size,
-            "the input has {length} bytes, expected {size}; nothing was stored"
-        );
+) -> Result<Entry, Error> {
+    let length = content.length();
+    if let Some(Size(size)) = arguments.size.filter(|size| size.0 != length) {
+        let cause = io::Error::other("nothing was stored");
+        return Err(Error::from_io(
+            format!("the input has {length} bytes, expected {size}"),
+            cause,
+        ));
     }
     let condition = arguments.get_condition();
     let options = WriteOptions { condition, attributes, ..WriteOptions::default() };
-    Ok(client.commit(remote, content, options).await?)
+    client.commit(remote, content, options).await
 }
 
 /// The commit fails unless the content has `--size` bytes, so the upload may rely on that length.
@@ -143,10 +144,22 @@ async fn put_file(
         attributes = client.check_destination(&remote, arguments.get_condition()).await?;
     }
     let progress = TransferProgress::start(client, expected_bytes);
-    let upload = start_upload(arguments, client, &remote, expected_bytes);
-    let content = upload.finish_with_file(file).await?;
-    let attributes = name.map_or(attributes, |_| content.file_attributes.clone());
-    let entry = commit_content(arguments, client, &remote, content, attributes).await?;
+    let store_file = async |client: &Client, file| {
+        let upload = start_upload(arguments, client, &remote, expected_bytes);
+        let content = upload.finish_with_file(file).await?;
+        let attributes = name.map_or(&attributes, |_| &content.file_attributes).clone();
+        commit_content(arguments, client, &remote, content, attributes).await
+    };
+    let reopen_file = || {
+        let result = (&file).seek(SeekFrom::Start(position)).and_then(|_| file.try_clone());
+        result.map_err(|cause| Error::from_io("cannot read the input", cause))
+    };
+    let entry = match metadata.is_some() && (&file).stream_position().is_ok() {
+        true => {
+            repeat_expired_upload(|| async { store_file(client, reopen_file()?).await }).await?
+        }
+        false => store_file(&client.with_extended_upload_timeouts(), file).await?,
+    };
     drop(progress);
     context.print_entry(&remote, &entry)
 }
@@ -159,14 +172,14 @@ async fn put_output(
 ) -> anyhow::Result<()> {
     let remote = parse_remote(remote)?.resolve(None)?;
     ensure!(!arguments.recursive, UsageError("-r cannot be used with a command".into()));
-    let client = &context.connect().await?;
+    let client = &context.connect().await?.with_extended_upload_timeouts();
     // The command may run for hours, and may not be repeatable.
     client.check_writable(&remote.volume).await?;
     let attributes = client.check_destination(&remote, arguments.get_condition()).await?;
     let store = async |output| {
         let upload = start_upload(arguments, client, &remote, None);
         let content = upload.finish_with_file(output).await?;
-        commit_content(arguments, client, &remote, content, attributes).await
+        Ok(commit_content(arguments, client, &remote, content, attributes).await?)
     };
     context.print_entry(&remote, &store_command_output(&arguments.command, store).await?)
 }

@@ -84,9 +84,12 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
         removes_extra_entries: delete,
         dry_run_as_json: dry_run.then_some(context.is_json),
     };
-    let client = context.connect().await?;
+    let client = match watch {
+        true => context.connect_daemon(&context.load_credential()?).await?,
+        false => context.connect().await?,
+    };
     client.expect_single_pass();
-    let transfer = TreeTransfer::new(&client, direction, local, remote).with_options(options);
+    let transfer = TreeTransfer::new(&client, direction, local, remote).with_options(options)?;
     if watch {
         return run_until_stopped(watch_tree(transfer, context)).await;
     }
@@ -128,12 +131,13 @@ async fn watch_tree(mut transfer: TreeTransfer, context: &Context) -> anyhow::Re
             Ok(notices) => {
                 let new_notices = notices.iter().filter(|it| !printed_notices.contains(*it));
                 new_notices.for_each(|notice| print_message(escape_text(notice)));
-                (printed_notices, has_started) = (BTreeSet::from_iter(notices), true);
+                printed_notices = BTreeSet::from_iter(notices);
                 summary.restart(None);
             }
             Err(error) if !has_started && !is_outage(&error) => return Err(error),
             Err(error) => summary.restart(Some(error.context("repeating the pass"))),
         }
+        has_started = true;
         let pause = if is_idle { start.elapsed() * IDLE_PAUSE_FACTOR } else { MIN_PAUSE };
         tokio::time::sleep(pause.clamp(MIN_PAUSE, MAX_PAUSE)).await;
     }

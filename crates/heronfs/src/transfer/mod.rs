@@ -13,4 +13,4 @@ pub use engine::{Direction, TransferOptions, TreeTransfer};
 pub use heronfs_client::compute_download_concurrency as compute_concurrency;
 pub use heronfs_client::local_output::{Destination, LocalDirectory, get_parent};
 pub use replacement::follow_replacements;
-pub use summary::{ItemOutcome, TransferSummary, isolate_unavailable_file};
+pub use summary::{ItemOutcome, SizeLimit, TransferSummary, isolate_unavailable_file};

@@ -5,6 +5,11 @@ use heronfs_proto::BootTime;
 use heronfs_proto::index::{Entry, IndexError};
 use heronfs_proto::path::RemotePath;
 
+/// Returns whether `error` says that the version was discarded.
+pub fn is_discarded(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Error::Index(IndexError::NoSuchVersion { .. })))
+}
+
 /// Runs `transfer` on `entry`, a version of `remote`. A volume without retention discards a version
 /// when it is replaced. Then, unless `is_pinned`, this repeats `transfer` with the current entry.
 pub async fn follow_replacements<T>(
@@ -15,9 +20,6 @@ pub async fn follow_replacements<T>(
     transfer: impl AsyncFn(&Entry) -> anyhow::Result<T>,
 ) -> anyhow::Result<(Entry, T)> {
     let deadline = BootTime::now() + client.timeout();
-    let is_discarded = |error: &anyhow::Error| {
-        matches!(error.downcast_ref(), Some(Error::Index(IndexError::NoSuchVersion { .. })))
-    };
     loop {
         match transfer(&entry).await {
             Err(error) if !is_pinned && is_discarded(&error) => {}

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use futures::{Stream, StreamExt};
@@ -28,7 +29,7 @@ pub enum ItemOutcome {
     Directory,
     /// A file or a link was removed from the destination.
     Removed,
-    /// A file has changed since it was selected, so a later pass transfers it.
+    /// A file has changed since it was selected, or could not be stored yet, so a later pass transfers it.
     Deferred,
 }
 
@@ -184,19 +185,54 @@ pub async fn isolate_unavailable_file<T>(
     error
 }
 
+/// The context of an error that a smaller file may not have.
+#[derive(Debug, thiserror::Error)]
+#[error("the file does not fit")]
+struct OversizedFile;
+
+fn is_out_of_space(error: &anyhow::Error) -> bool {
+    let kind = error.downcast_ref().map(Error::kind);
+    let local_kind = error.downcast_ref().map(io::Error::kind);
+    matches!(kind, Some(ErrorKind::NoSpace | ErrorKind::QuotaExceeded))
+        || matches!(local_kind, Some(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded))
+}
+
+/// Lets a pass of `--watch` continue with the files that are smaller than one that had no space.
+pub struct SizeLimit {
+    is_watching: bool,
+    min_refused_bytes: AtomicU64,
+}
+
+impl SizeLimit {
+    /// Without `is_watching`, a lack of space ends the transfer.
+    pub fn new(is_watching: bool) -> Self {
+        Self { is_watching, min_refused_bytes: u64::MAX.into() }
+    }
+
+    /// Returns whether a file of at most `size` had no space in this pass.
+    pub fn is_exceeded(&self, size: u64) -> bool {
+        size >= self.min_refused_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Keeps `error` from stopping the pass if it only says that a file of `size` does not fit.
+    pub fn isolate_error(&self, error: anyhow::Error, size: u64) -> anyhow::Error {
+        if !self.is_watching || !is_out_of_space(&error) {
+            return error;
+        }
+        self.min_refused_bytes.fetch_min(size, Ordering::Relaxed);
+        error.context(OversizedFile)
+    }
+}
+
 fn is_fatal(error: &anyhow::Error) -> bool {
     let is_protected =
         matches!(error.downcast_ref(), Some(Error::Index(it)) if it.get_restriction().is_some());
-    if is_protected || error.is::<UnavailableFile>() {
+    if is_protected || error.is::<UnavailableFile>() || error.is::<OversizedFile>() {
         return false;
     }
-    use ErrorKind::{NoSpace, OutcomeUnknown, PermissionDenied, QuotaExceeded, Unavailable};
+    use ErrorKind::{OutcomeUnknown, PermissionDenied, Unavailable};
     let kind = error.downcast_ref().map(Error::kind);
-    let local_kind = error.downcast_ref().map(io::Error::kind);
     error.is::<OutputError>()
-        || matches!(
-            kind,
-            Some(Unavailable | NoSpace | OutcomeUnknown | PermissionDenied | QuotaExceeded)
-        )
-        || matches!(local_kind, Some(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded))
+        || matches!(kind, Some(Unavailable | OutcomeUnknown | PermissionDenied))
+        || is_out_of_space(error)
 }

@@ -13,6 +13,7 @@ use rustix::fs::{
     AtFlags, Dir, FileType, OFlags, StatxAttributes, StatxFlags, StatxTimestamp, readlinkat,
     statat, statx,
 };
+use rustix::io::Errno;
 
 use super::{EntryKey, Listing, Node, NodeKind, NodeState};
 use crate::spill::SpillMap;
@@ -87,8 +88,11 @@ fn read_keys(directory: &File, key: EntryKey) -> io::Result<Keys> {
             continue;
         }
         let file_type = match entry.file_type() {
-            FileType::Unknown => statat(directory, name, AtFlags::SYMLINK_NOFOLLOW)
-                .map_or(FileType::Unknown, |status| FileType::from_raw_mode(status.st_mode)),
+            FileType::Unknown => match statat(directory, name, AtFlags::SYMLINK_NOFOLLOW) {
+                // The walk then finds that the entry has vanished.
+                Err(Errno::NOENT) => FileType::Unknown,
+                result => FileType::from_raw_mode(result?.st_mode),
+            },
             file_type => file_type,
         };
         buffer.push(name.to_bytes(), file_type.is_dir());

@@ -24,6 +24,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::content::{compare_content, compare_local_file, hash_local_file, hash_remote_file};
 pub use self::patterns::{Pattern, PatternSet};
+pub use self::remote_listing::list_recent_renames;
 pub use self::walk::{Step, TreeWalk, WalkOptions, stream_pairs};
 use crate::spill::SortKey;
 
@@ -77,7 +78,7 @@ impl EntryKey {
     }
 
     /// Returns the key of a directory at the path of this file, or of a file at that of this directory.
-    fn toggle_type(&self) -> Self {
+    pub fn toggle_type(&self) -> Self {
         Self::new(self.as_path().as_os_str().as_bytes(), !self.is_directory())
     }
 

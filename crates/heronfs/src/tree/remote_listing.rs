@@ -1,16 +1,33 @@
 //! The recursive listing of a remote tree. It keeps one page, and fetches the next one meanwhile.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 use std::{io, mem};
 
 use anyhow::Context as _;
 use heronfs_client::{Client, Error, ErrorKind};
-use heronfs_proto::index::{Entry, IndexError, ListedEntry};
-use heronfs_proto::path::RemotePath;
+use heronfs_proto::index::{Entry, IndexError, ListedEntry, RenameRecord, UnixTime};
+use heronfs_proto::path::{RemotePath, VolumePath};
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{EntryKey, Listing, Node};
+
+/// The allowance for the difference between the clocks of this host and of the index.
+const MAX_CLOCK_OFFSET: Duration = Duration::from_secs(300);
+
+/// Returns the retained renames within `root` that may be later than `start_time` of this host.
+pub async fn list_recent_renames(
+    client: &Client,
+    root: &RemotePath,
+    start_time: UnixTime,
+) -> Result<Vec<RenameRecord>, Error> {
+    let since = UnixTime(start_time.0.saturating_sub(MAX_CLOCK_OFFSET.as_nanos() as i64));
+    let mut renames = client.list_renames(&root.volume, since).await?;
+    let is_within = |path: &VolumePath| path.strip_prefix(&root.path).is_some();
+    renames.retain(|it| is_within(&it.source) && is_within(&it.destination));
+    Ok(renames)
+}
 
 /// All entries whose keys are above `start_after` and at most `last_key`, except those already taken.
 #[derive(Default)]

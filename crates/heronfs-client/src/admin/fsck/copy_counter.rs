@@ -10,9 +10,10 @@ use std::time::Duration;
 use futures::future::{join_all, try_join_all};
 use heronfs_net::ControlPool;
 use heronfs_proto::control::{Holder, Request, Response};
-use heronfs_proto::index::{Query, Reply};
+use heronfs_proto::index::{Entry, Query, Reply};
 use heronfs_proto::{
-    BootTime, ChunkBitmap, Contact, MAX_COPIES, MIN_COPIES, PeerId, SegmentHashes, SegmentId,
+    BootTime, ChunkBitmap, ChunkId, Contact, MAX_COPIES, MIN_COPIES, PeerId, SegmentHashes,
+    SegmentId,
 };
 use heronfs_routing::EVERY_SEED_RETRY_COUNT;
 use parking_lot::Mutex;
@@ -21,7 +22,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::admin::PEER_TIMEOUT;
 use crate::error::expect_reply;
-use crate::sequence::select_equal_copies;
+use crate::sequence::{list_file_chunks, select_equal_copies};
 use crate::{Client, Result};
 
 /// Each compared chunk can cost its holder a seek. The index also gives the hashes of at most this
@@ -51,8 +52,16 @@ pub(super) fn has_minimum(
     segment_id.list_chunks(chunks).all(|it| count_copies(it.bit()) >= MIN_COPIES.into())
 }
 
+impl Client {
+    /// Returns a counter for the files of one command.
+    pub async fn create_copy_counter(&self) -> CopyCounter {
+        CopyCounter::new(self.clone(), Arc::new(|_| true)).await
+    }
+}
+
+/// Counts live copies. It bounds the reads that wait at each holder, and awaits one whose disk is slow.
 #[derive(Clone)]
-pub(super) struct CopyCounter(Arc<SharedState>);
+pub struct CopyCounter(Arc<SharedState>);
 
 struct SharedState {
     client: Client,
@@ -69,7 +78,7 @@ struct SharedState {
 }
 
 impl CopyCounter {
-    pub async fn new(
+    pub(super) async fn new(
         client: Client,
         is_counted: Arc<dyn Fn(&Holder) -> bool + Send + Sync>,
     ) -> Self {
@@ -86,12 +95,30 @@ impl CopyCounter {
         }))
     }
 
-    pub fn client(&self) -> &Client {
+    pub(super) fn client(&self) -> &Client {
         &self.0.client
     }
 
+    /// Returns the least number of live copies, up to 3, that a chunk of the file `entry` has.
+    pub async fn count_file_copies(&self, entry: &Entry) -> Result<usize> {
+        let chunks = list_file_chunks(self.client().parameters().chunk_size, entry);
+        let segments = BTreeMap::from_iter(chunks.into_iter().map(|(id, it)| (id, it.chunks)));
+        let copies = Box::pin(self.count_copies(&segments)).await?;
+        let count_chunk_copies = |chunk_id: ChunkId| {
+            let holders = copies.get(&chunk_id.segment_id()).into_iter().flatten();
+            holders.filter(|(_, held)| held & chunk_id.bit() != 0).count()
+        };
+        let chunk_ids = segments.iter().flat_map(|(id, chunks)| id.list_chunks(*chunks));
+        let min_count = chunk_ids.map(count_chunk_copies).min();
+        match min_count.filter(|&count| count < MIN_COPIES.into()) {
+            // That check also finds copies that are too recent for gossip, or behind a cut link.
+            Some(count) if !Box::pin(self.client().has_required_copies(entry)).await => Ok(count),
+            _ => Ok(MIN_COPIES.into()),
+        }
+    }
+
     /// Returns the copies of the chunks of `segments`, which are of one volume.
-    pub async fn count_copies(
+    pub(super) async fn count_copies(
         &self,
         segments: &BTreeMap<SegmentId, ChunkBitmap>,
     ) -> Result<ConfirmedCopies> {

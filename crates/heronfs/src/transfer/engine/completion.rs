@@ -11,6 +11,7 @@ use super::planner::PassPlan;
 use super::{Action, Endpoints, Job};
 use crate::progress::TransferProgress;
 use crate::transfer::TransferSummary;
+use crate::tree::EntryKey;
 
 /// What a pass leaves for the next one.
 #[derive(Default)]
@@ -18,6 +19,10 @@ pub struct PassOutcome {
     pub observations: Observations,
     /// Whether an entry waits only for that pass.
     pub needs_another_pass: bool,
+    /// Whether an entry may have been moved past the walk.
+    pub may_have_missed_entry: bool,
+    /// Whether a marker was not stored before this pass.
+    pub has_marker: bool,
     /// The messages about what was deferred.
     pub notices: Vec<String>,
 }
@@ -41,16 +46,48 @@ impl Completion<'_> {
         let mut notices = std::mem::take(&mut self.plan.notices);
         notices.extend(self.check_removals(client).await?);
         // An entry that cannot be removed, such as a protected one, is no missing data.
-        let (is_complete, removals) =
-            (!self.summary.has_failures(), std::mem::take(&mut self.plan.removals));
-        let jobs = (removals.into_items())
-            .map(|((rank, _), pair)| (rank, Job { action: Action::Remove, pair }));
-        self.run_ranked_jobs(jobs, |_| !is_complete).await?;
+        let is_complete = !self.summary.has_failures();
+        if is_complete {
+            notices.extend(self.remove_entries().await?);
+        }
         notices.extend(self.write_markers(is_complete).await?);
         self.finish_directories().await?;
-        let PassPlan { observations, needs_another_pass, deferred_count, .. } = self.plan;
-        self.summary.deferred_count += deferred_count;
-        Ok(PassOutcome { observations, needs_another_pass, notices })
+        let PassPlan { observations, may_have_missed_entry, has_marker, .. } = self.plan;
+        // So far, the summary has only the files that were deferred after their listing.
+        let needs_another_pass = self.plan.needs_another_pass || self.summary.deferred_count > 0;
+        self.summary.deferred_count += self.plan.deferred_count;
+        Ok(PassOutcome {
+            observations,
+            needs_another_pass,
+            may_have_missed_entry,
+            has_marker,
+            notices,
+        })
+    }
+
+    /// Keeps each entry whose content may be in a part of the source that this pass has not stored.
+    async fn remove_entries(&mut self) -> anyhow::Result<Option<String>> {
+        let (removals, conflicts) =
+            (std::mem::take(&mut self.plan.removals), std::mem::take(&mut self.plan.conflicts));
+        let has_changed = self.plan.has_vanished_entry || self.summary.deferred_count > 0;
+        let successors = std::mem::take(&mut self.plan.successors);
+        // A tree whose path has another type in the copy is stored only after that removal.
+        let frees_path = |key: &EntryKey| {
+            let get_parent = |it: &EntryKey| Some(it.get_parent()).filter(|it| !it.is_root());
+            iter::successors(Some(key.clone()), get_parent).any(|it| conflicts.contains_key(&it))
+        };
+        let mut kept_count = 0;
+        let jobs = removals.into_items().filter_map(|((rank, key), (pair, removed))| {
+            let is_kept = has_changed
+                || !frees_path(&key)
+                    && (!conflicts.is_empty() || successors.blocks_removal(&key, removed));
+            kept_count += u64::from(is_kept && !key.is_directory());
+            (!is_kept).then_some((rank, Job { action: Action::Remove, pair }))
+        });
+        self.run_ranked_jobs(jobs, |_| false).await?;
+        self.plan.deferred_count += kept_count;
+        let cause = "because a deferred file may have replaced them";
+        Ok((kept_count > 0).then(|| format!("--delete keeps {kept_count} files for now, {cause}")))
     }
 
     async fn run_jobs(&mut self, jobs: impl Stream<Item = Job>) -> anyhow::Result<()> {

@@ -18,15 +18,16 @@ use rustix::io::Errno;
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
-use super::{Action, Endpoints, Job, Outcomes, Target};
+use super::{Action, Endpoints, Job, Outcomes, Target, TransferOptions};
 use crate::output::{escape_text, print_message};
 use crate::progress::TransferProgress;
 use crate::transfer::download::write_locally;
+use crate::transfer::replacement::is_discarded;
 use crate::transfer::{
-    ItemOutcome, LocalDirectory, compute_concurrency, download_file, follow_replacements,
-    get_parent, isolate_unavailable_file,
+    ItemOutcome, LocalDirectory, SizeLimit, compute_concurrency, download_file,
+    follow_replacements, get_parent, isolate_unavailable_file,
 };
-use crate::tree::{EntryKey, Node, NodeKind, Pair, Root, compare_local_file};
+use crate::tree::{EntryKey, Node, NodeKind, Pair, PatternSet, Root, compare_local_file};
 
 /// The total size of the files in progress. A larger file counts as half of it, so two overlap.
 const WINDOW_BYTES: u64 = 32 << 20;
@@ -172,6 +173,8 @@ pub struct Downloader {
     remote: RemotePath,
     local: Arc<LocalTree>,
     window: Semaphore,
+    markers: PatternSet,
+    size_limit: SizeLimit,
 }
 
 impl Downloader {
@@ -180,12 +183,14 @@ impl Downloader {
         client: &Client,
         source: Root,
         local: &Path,
+        options: &TransferOptions,
         shows_warning: bool,
     ) -> anyhow::Result<Endpoints> {
         let Root::Remote(remote, root_entry) = &source else { bail!("the source is not remote") };
-        let is_new_root = !local.exists();
+        let describe_failure = || format!("cannot create {}", local.display());
+        let is_new_root = !local.try_exists().with_context(describe_failure)?;
         let root = create_directories(local).and_then(|()| LocalDirectory::open(local));
-        let root = root.with_context(|| format!("cannot create {}", local.display()))?;
+        let root = root.with_context(describe_failure)?;
         let is_own_root = mark_root(root.as_file(), remote, is_new_root);
         let tree = LocalTree { path: local.to_owned(), root, umask: read_umask(), is_own_root };
         let read_mode = || Ok::<_, io::Error>(tree.root.as_file().metadata()?.mode());
@@ -210,12 +215,14 @@ impl Downloader {
             remote: remote.clone(),
             local: tree.into(),
             window: Semaphore::new(WINDOW_BYTES as usize),
+            markers: options.markers.clone(),
+            size_limit: SizeLimit::new(options.is_watching),
         };
         Ok(Endpoints { source, destination: Some(destination), target: Arc::new(target) })
     }
 
     async fn run_job(&self, job: Job, bar: &TransferProgress) -> anyhow::Result<ItemOutcome> {
-        let Job { action, pair: Pair { key, source, .. } } = job;
+        let Job { action, pair: Pair { key, source, destination } } = job;
         let (tree, local) = (self.local.clone(), self.local.path.join(key.as_path()));
         let Some(entry) = source.and_then(|node| node.entry) else {
             let result = spawn_blocking(move || tree.remove_entry(&key)).await?;
@@ -234,10 +241,14 @@ impl Downloader {
             };
             return write_locally(&local, finish_directory).await.map(|()| ItemOutcome::Directory);
         }
+        let is_new = destination.is_none();
+        if is_new && self.size_limit.is_exceeded(entry.size) {
+            return Ok(ItemOutcome::Deferred);
+        }
         let (client, remote) = (&self.client, self.remote.join(&relative_path)?);
         let open_directory = move || {
             let (parent, name) = relative_path.rsplit_once('/').unwrap_or(("", &relative_path));
-            let directory = tree.root.open_descendant(parent)?;
+            let directory = tree.root.open_descendant(parent)?.expect_new_names(is_new);
             let file = (action != Action::Write).then(|| directory.open_file(name.as_ref()).ok());
             Ok((directory, file.flatten()))
         };
@@ -259,9 +270,15 @@ impl Downloader {
         let download = async |entry: &Entry| {
             download_file(client, &remote, entry, directory.clone(), &local).await
         };
-        match follow_replacements(client, &remote, *entry, false, download).await {
+        // A later version of a marker can announce files that this pass has not listed.
+        let (is_marker, size) = (self.markers.find_match(&key).is_some(), entry.size);
+        match follow_replacements(client, &remote, *entry, is_marker, download).await {
             Ok((entry, ())) => Ok(ItemOutcome::from_entry(&entry)),
-            Err(error) => Err(isolate_unavailable_file(error, client.stat(&self.remote)).await),
+            Err(error) if is_discarded(&error) => Ok(ItemOutcome::Deferred),
+            Err(error) => {
+                let error = self.size_limit.isolate_error(error, size);
+                Err(isolate_unavailable_file(error, client.stat(&self.remote)).await)
+            }
         }
     }
 }
@@ -269,6 +286,18 @@ impl Downloader {
 impl Target for Downloader {
     fn has_attributes(&self, source: &Node, destination: &Node) -> bool {
         has_local_attributes(source, destination, self.local.umask)
+    }
+
+    fn check_new_directory(&self, key: &EntryKey) -> anyhow::Result<()> {
+        let root = self.local.root.as_file().try_clone()?.into();
+        let parent = TreePath { root, relative_path: key.get_parent().as_path().to_owned() };
+        let name = key.as_path().file_name().unwrap_or_default();
+        let result = match parent.open(OFlags::DIRECTORY) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result.and_then(|it| LocalDirectory::from(it).check_spelling(name)),
+        };
+        let path = self.local.path.join(key.as_path());
+        result.with_context(|| format!("cannot write {}", path.display()))
     }
 
     /// Restricts the directory before any file is in it. One that an earlier run has left read-only

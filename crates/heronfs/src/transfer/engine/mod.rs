@@ -14,7 +14,7 @@ mod upload;
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
 use futures::StreamExt;
@@ -35,12 +35,15 @@ use self::upload::Uploader;
 use super::{ItemOutcome, TransferSummary};
 use crate::output::{escape_text, print_message};
 use crate::progress::TransferProgress;
-use crate::tree::{Location, Node, Pair, PatternSet, Root};
+use crate::tree::{EntryKey, Location, Node, Pair, PatternSet, Root};
 
 /// How far the walk may run ahead of the transfers, which gives the progress bar its total.
 const MAX_QUEUED_JOBS: usize = 16_384;
 /// One pass finds a removal, one makes it, one fills the freed path, and one confirms a new marker.
 const MAX_PASS_COUNT: usize = 4;
+
+/// `--watch` compares the files on tmpfs again after this multiple of the duration of that pass.
+const MEMORY_COMPARISON_PAUSE_FACTOR: u32 = 20;
 
 /// Which tree is the source.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -104,6 +107,10 @@ type Outcomes<'a> = LocalBoxStream<'a, anyhow::Result<ItemOutcome>>;
 trait Target: Send + Sync {
     /// Returns whether `destination` has the attributes that a copy of `source` gets.
     fn has_attributes(&self, source: &Node, destination: &Node) -> bool;
+    /// Fails if the directory `key`, which the listing of the destination lacks, would be another entry.
+    fn check_new_directory(&self, _key: &EntryKey) -> anyhow::Result<()> {
+        Ok(())
+    }
     /// Precedes the first change of the directory `pair` or of its entries, and may block. Returns
     /// whether it also needs [`Action::Write`].
     fn prepare_directory(&self, pair: &Pair) -> bool;
@@ -135,6 +142,8 @@ pub struct TreeTransfer {
     has_warned: bool,
     /// Whether the content of every file must be compared once.
     requires_comparison: bool,
+    /// When the files of a source on tmpfs are compared next, because their timestamps prove nothing.
+    memory_comparison_time: Option<Instant>,
 }
 
 impl TreeTransfer {
@@ -150,31 +159,42 @@ impl TreeTransfer {
             mount_points: None,
             has_warned: false,
             requires_comparison: true,
+            memory_comparison_time: None,
         }
     }
 
     /// Makes it a `sync` with `options`.
-    pub fn with_options(self, options: TransferOptions) -> Self {
-        let mount_points = (self.direction == Direction::Upload)
-            .then(|| MountPoints::load(&self.local, &self.remote, &options).into());
-        Self { requires_comparison: options.compares_content, options, mount_points, ..self }
+    pub fn with_options(self, options: TransferOptions) -> anyhow::Result<Self> {
+        let mount_points = match self.direction {
+            Direction::Upload => {
+                Some(MountPoints::load(&self.local, &self.remote, &options)?.into())
+            }
+            Direction::Download => None,
+        };
+        Ok(Self { requires_comparison: options.compares_content, options, mount_points, ..self })
+    }
+
+    fn is_memory_comparison_due(&self) -> bool {
+        self.memory_comparison_time.is_some_and(|time| time <= Instant::now())
     }
 
     /// Runs passes until none is left that could make a change at once.
     pub async fn run_to_end(mut self) -> anyhow::Result<TransferSummary> {
         let mut summary = TransferSummary::default();
         let progress = Arc::new(TransferProgress::start(&self.client, Some(0)));
-        let mut outcome = PassOutcome::default();
-        for index in 0..MAX_PASS_COUNT {
-            outcome = self.run_counted_pass(&mut summary, &progress, index == 0).await?;
-            if !outcome.needs_another_pass || summary.has_failures() {
+        let (mut outcome, mut pass_count) = (PassOutcome::default(), 0);
+        while pass_count < MAX_PASS_COUNT {
+            outcome = self.run_counted_pass(&mut summary, &progress, pass_count == 0).await?;
+            pass_count += 1;
+            let is_repeated = outcome.needs_another_pass || outcome.may_have_missed_entry;
+            if !is_repeated || summary.has_failures() || self.options.dry_run_as_json.is_some() {
                 break;
             }
         }
         outcome.notices.iter().for_each(|notice| print_message(escape_text(notice)));
         if outcome.needs_another_pass && summary.deferred_count > 0 && !summary.has_failures() {
             let count = summary.deferred_count;
-            let error = anyhow!("{count} entries are still deferred after {MAX_PASS_COUNT} passes");
+            let error = anyhow!("{count} entries are still deferred after {pass_count} passes");
             summary.add_all(stream::iter([Err(error)])).await?;
         }
         Ok(summary)
@@ -199,7 +219,8 @@ impl TreeTransfer {
         if self.direction == Direction::Upload {
             return Uploader::open(client, source, &self.remote, &self.options).await;
         }
-        let endpoints = Downloader::open(client, source, &self.local, !self.has_warned)?;
+        let endpoints =
+            Downloader::open(client, source, &self.local, &self.options, !self.has_warned)?;
         self.has_warned = true;
         Ok(endpoints)
     }
@@ -208,11 +229,16 @@ impl TreeTransfer {
         &mut self,
         summary: &mut TransferSummary,
         progress: &Arc<TransferProgress>,
-        counts_skipped_files: bool,
+        is_first_pass: bool,
     ) -> anyhow::Result<PassOutcome> {
         let endpoints = Arc::new(self.open_endpoints().await?);
         let (sender, mut queue) = mpsc::channel(MAX_QUEUED_JOBS);
-        let planner = Planner::new(self, endpoints.clone(), sender, Arc::downgrade(progress));
+        let (start, was_memory_comparison_due) = (Instant::now(), self.is_memory_comparison_due());
+        let skipped_count = summary.skipped_count;
+        // `--watch` repeats the pass anyway, and any later pass has a complete one before it.
+        let detects_moves = is_first_pass && !self.options.is_watching;
+        let planner =
+            Planner::new(self, endpoints.clone(), sender, Arc::downgrade(progress), detects_moves);
         let planning = spawn_blocking(move || planner.plan_pass());
         let (error_sender, mut errors) = mpsc::unbounded_channel();
         let jobs =
@@ -225,14 +251,27 @@ impl TreeTransfer {
         // Unlike `select`, this drops `outcomes` at its end, which ends `errors`.
         summary.add_all(stream::select_all([outcomes, errors.boxed_local()])).await?;
         let plan = planning.await??;
-        summary.skipped_count += if counts_skipped_files { plan.skipped_count } else { 0 };
+        if is_first_pass {
+            summary.skipped_count += plan.skipped_count;
+        } else if was_memory_comparison_due {
+            summary.skipped_count = skipped_count;
+        }
         let is_comparing = self.options.compares_content || plan.compares_unchanged_file;
+        let has_deferred_job = summary.deferred_count > 0;
         let completion = Completion { endpoints: &endpoints, summary, progress, plan };
         let mut outcome = completion.complete_pass(&self.client).await?;
         self.observations = std::mem::take(&mut outcome.observations).into();
+        if outcome.has_marker {
+            self.memory_comparison_time = Some(start);
+        } else if was_memory_comparison_due || self.memory_comparison_time.is_none() {
+            let pause = self.options.min_age.max(start.elapsed() * MEMORY_COMPARISON_PAUSE_FACTOR);
+            let time = Instant::now().checked_add(pause);
+            self.memory_comparison_time = time.filter(|_| self.options.is_watching);
+        }
         // A file that waits for its comparison has an observation. One that has failed has none.
-        self.options.compares_content =
-            self.requires_comparison && is_comparing && summary.has_failures();
+        self.options.compares_content = self.requires_comparison
+            && is_comparing
+            && (summary.has_failures() || has_deferred_job);
         Ok(outcome)
     }
 }

@@ -6,14 +6,19 @@ use std::time::Duration;
 use anyhow::{anyhow, ensure};
 use heronfs_client::Client;
 use heronfs_proto::index::UnixTime;
+use rustix::fs::{OFlags, fstatfs};
+use tokio::runtime::Handle;
 use tokio::sync::mpsc::Sender;
 
 use super::mount_points::MountPoints;
-use super::observations::{Observations, PendingFiles};
+use super::observations::{Observations, PendingFiles, Successors};
 use super::{Action, Endpoints, Job, TransferOptions, TreeTransfer};
 use crate::progress::TransferProgress;
-use crate::spill::SpillMap;
-use crate::tree::{EntryKey, Node, NodeKind, Pair, Step, TreeWalk, WalkOptions};
+use crate::spill::{SpillMap, SpillSet};
+use crate::tree::{
+    EntryKey, Node, NodeKind, NodeState, Pair, Root, Step, TreeWalk, WalkOptions,
+    list_recent_renames, read_local_state,
+};
 
 /// `--watch` observes a file for this long, or for a shorter `--min-age`, even if its modification
 /// time is old: a copy can set that time while it grows, and a file server's clock can be late.
@@ -21,11 +26,24 @@ const MAX_OBSERVATION_TIME: Duration = Duration::from_secs(30);
 /// A pass names this many of the entries that it defers for another cause than their age.
 const MAX_NOTICE_COUNT: usize = 10;
 
+/// A remote listing of fewer entries has one page, even if they are large.
+const MIN_PAGED_ENTRY_COUNT: usize = 100;
+
 /// What remains to be done after the walk.
 #[derive(Default)]
 pub struct PassPlan {
     /// By rank: the files, and then the directories from the deepest.
-    pub removals: SpillMap<(u64, EntryKey), Pair>,
+    /// Each has a bound on the time at which the source has lost it.
+    pub removals: SpillMap<(u64, EntryKey), (Pair, UnixTime)>,
+    /// The entries of the destination whose paths have the other type in the source.
+    pub conflicts: SpillSet<EntryKey>,
+    pub successors: Successors,
+    /// Whether an entry of the source was removed or renamed between its listing and its use.
+    pub has_vanished_entry: bool,
+    /// Whether an entry may have moved into a part of the source that the walk had already listed.
+    pub may_have_missed_entry: bool,
+    /// Whether a marker is not yet stored.
+    pub has_marker: bool,
     /// The number of entries that the source lacks, including those that are not yet in `removals`.
     pub extra_count: u64,
     /// By rank: from the deepest, and within one depth in the order of their patterns.
@@ -48,6 +66,8 @@ pub struct PassPlan {
 struct OpenDirectory {
     pair: Pair,
     is_prepared: bool,
+    /// Whether it is on tmpfs, where a store through a mapping may update no timestamp.
+    is_in_memory: bool,
     descendant_count: usize,
 }
 
@@ -56,6 +76,9 @@ pub struct Planner {
     endpoints: Arc<Endpoints>,
     options: TransferOptions,
     previous: Arc<Observations>,
+    compares_memory_files: bool,
+    /// The directories of a local source as they were listed, unless no later pass depends on them.
+    listed_directories: Option<SpillMap<EntryKey, NodeState>>,
     mount_points: Option<Arc<MountPoints>>,
     jobs: Sender<anyhow::Result<Job>>,
     progress: Weak<TransferProgress>,
@@ -76,12 +99,15 @@ impl Planner {
         endpoints: Arc<Endpoints>,
         jobs: Sender<anyhow::Result<Job>>,
         progress: Weak<TransferProgress>,
+        detects_moves: bool,
     ) -> Self {
         Self {
             client: transfer.client.clone(),
             endpoints,
             options: transfer.options.clone(),
             previous: transfer.observations.clone(),
+            compares_memory_files: transfer.is_memory_comparison_due(),
+            listed_directories: detects_moves.then(SpillMap::default),
             mount_points: transfer.mount_points.clone(),
             jobs,
             progress,
@@ -109,9 +135,11 @@ impl Planner {
             source.mode = destination.mode;
         }
         let mut walk = TreeWalk::open(&self.client, source, destination.as_ref(), options)?;
-        self.enter_directory(root);
+        let (start_time, mut entry_count) = (UnixTime::now(), 0);
+        self.enter_directory(root)?;
         while let Some(step) = walk.take_step()? {
             ensure!(!self.jobs.is_closed(), "the transfer has ended");
+            entry_count += 1;
             match step {
                 Step::Pair(pair) => self.plan_pair(pair, &mut walk)?,
                 Step::Excluded(key) => {
@@ -119,15 +147,36 @@ impl Planner {
                     self.extra_directories.clear();
                 }
                 Step::Vanished(key) => {
-                    self.plan.pending_files.insert(&key, None);
-                    self.plan.needs_another_pass |= !self.options.markers.is_empty();
+                    // It can be anywhere in the tree now, and of any age.
+                    self.plan.pending_files.insert(&key, UnixTime(i64::MIN));
+                    self.add_notice(&key, "which was renamed or removed during the pass");
+                    self.plan.deferred_count += 1;
+                    (self.plan.has_vanished_entry, self.plan.needs_another_pass) = (true, true);
                 }
                 Step::Failure(error) => self.send_job(Err(error)),
             }
         }
         self.leave_directories(&EntryKey::default());
         self.leave_directory();
+        self.plan.may_have_missed_entry = self.detect_move(start_time, entry_count)?;
         Ok(self.plan)
+    }
+
+    /// Returns whether an entry may have been moved within the source since `start_time`.
+    fn detect_move(&mut self, start_time: UnixTime, entry_count: usize) -> anyhow::Result<bool> {
+        let Some(directories) = self.listed_directories.take() else { return Ok(false) };
+        let source = &self.endpoints.source;
+        let Root::Remote(root, _) = source else {
+            // After an error, the next pass reports whatever persists.
+            let read_state = |key| read_local_state(&source.get_local_path(&key)?).ok();
+            return Ok(directories.into_items().any(|(key, state)| read_state(key) != Some(state)));
+        };
+        // One page is one read of the index. An excluded tree can hide further pages.
+        if entry_count < MIN_PAGED_ENTRY_COUNT && self.options.excluded.is_empty() {
+            return Ok(false);
+        }
+        let renames = list_recent_renames(&self.client, root, start_time);
+        Ok(!Handle::current().block_on(renames)?.is_empty())
     }
 
     fn send_job(&self, job: anyhow::Result<Job>) {
@@ -170,12 +219,13 @@ impl Planner {
         {
             // The path is free after the removals. The skipped tree may have the only files.
             walk.skip_entry(&pair.key);
-            self.plan.pending_files.insert(&pair.key, Some(source.state.changed));
+            self.plan.pending_files.insert(&pair.key, source.state.changed);
+            self.plan.conflicts.insert(&pair.key.toggle_type(), &());
             self.add_notice(&pair.key, "whose path has an entry of another type in the copy");
             self.plan.deferred_count += 1;
             (self.plan.has_source_file, self.plan.needs_another_pass) = (true, true);
         } else if pair.key.is_directory() {
-            self.enter_directory(pair);
+            self.enter_directory(pair)?;
         } else {
             self.plan_file(pair);
         }
@@ -185,6 +235,9 @@ impl Planner {
     fn validate_pair(&self, pair: &Pair) -> anyhow::Result<()> {
         if let Some(mount_points) = self.mount_points.as_ref().filter(|_| pair.key.is_directory()) {
             mount_points.check_directory(pair)?;
+        }
+        if pair.key.is_directory() && pair.destination.is_none() {
+            self.endpoints.target.check_new_directory(&pair.key)?;
         }
         let cause = match pair.source.as_ref().map(|node| &node.kind) {
             Some(_) if let Err(error) = pair.key.to_text() => error,
@@ -198,16 +251,30 @@ impl Planner {
         Err(cause.context(format!("cannot store {path}")))
     }
 
-    fn enter_directory(&mut self, pair: Pair) {
+    fn enter_directory(&mut self, pair: Pair) -> anyhow::Result<()> {
+        let source = pair.source.as_ref().expect("the source has the directory");
+        let mut is_in_memory = self.directories.last().is_some_and(|parent| parent.is_in_memory);
+        if let Some(path) = self.endpoints.source.get_local_path(&pair.key) {
+            self.listed_directories.as_mut().map(|it| it.insert(&pair.key, &source.state));
+            if pair.key.is_root() || source.is_mount_root {
+                is_in_memory = fstatfs(path.open(OFlags::PATH)?)?.f_type == libc::TMPFS_MAGIC;
+            }
+        }
         let is_unchanged = (pair.source.as_ref().zip(pair.destination.as_ref()))
             .is_some_and(|(source, it)| self.endpoints.target.has_attributes(source, it));
         if pair.destination.is_none() {
             self.prepare_directory();
         }
-        self.directories.push(OpenDirectory { pair, is_prepared: false, descendant_count: 0 });
+        self.directories.push(OpenDirectory {
+            pair,
+            is_prepared: false,
+            is_in_memory,
+            descendant_count: 0,
+        });
         if !is_unchanged {
             self.prepare_directory();
         }
+        Ok(())
     }
 
     /// Precedes a change of the innermost open directory or of its entries.
@@ -240,7 +307,8 @@ impl Planner {
     }
 
     fn leave_directory(&mut self) {
-        let Some(OpenDirectory { pair, is_prepared, descendant_count }) = self.directories.pop()
+        let Some(OpenDirectory { pair, is_prepared, descendant_count, .. }) =
+            self.directories.pop()
         else {
             return;
         };
@@ -267,9 +335,15 @@ impl Planner {
         }
         self.plan.extra_count += 1;
         let stable_time = self.previous.measure_stable_time(&pair.key, &state);
-        self.plan.observations.insert(&pair.key, state, stable_time);
-        // A renamed file keeps its old copy until the new one is transferred.
-        let required_time = self.get_observation_time();
+        // Its removal has changed the innermost directory that the source still has.
+        let parent = self.directories.iter().rfind(|it| pair.key.is_within(&it.pair.key));
+        let parent = parent.and_then(|it| it.pair.source.as_ref()).expect("the root is open").state;
+        let removed = stable_time.and_then(|_| self.previous.find_removal_time(&pair.key));
+        let removed = removed.unwrap_or(parent.changed.max(parent.modified));
+        self.plan.observations.insert(&pair.key, state, stable_time, Some(removed));
+        // A renamed or converted file keeps its old copy until the new one is transferred.
+        let required_time =
+            if self.options.is_watching { self.options.min_age } else { Duration::ZERO };
         if self.options.dry_run_as_json.is_none() && stable_time.is_none_or(|it| it < required_time)
         {
             self.plan.deferred_count += u64::from(!pair.key.is_directory());
@@ -278,7 +352,7 @@ impl Planner {
         }
         self.prepare_directory();
         let rank = if pair.key.is_directory() { compute_depth_rank(&pair.key) } else { 0 };
-        self.plan.removals.insert(&(rank, pair.key.clone()), &pair);
+        self.plan.removals.insert(&(rank, pair.key.clone()), &(pair, removed));
     }
 
     fn get_observation_time(&self) -> Duration {
@@ -320,7 +394,11 @@ impl Planner {
             && path.is_some_and(|it| it.is_open_for_writing())
         {
             self.add_notice(key, "which is open for writing");
+            self.plan.successors.insert_open_file(key, &file.state);
             return false;
+        }
+        if !is_stable {
+            self.plan.successors.insert_young_file(key, &file.state);
         }
         is_stable
     }
@@ -331,6 +409,15 @@ impl Planner {
             Some(destination) => self.select_action(key, source, destination),
             None => Some(Action::Write),
         };
+        if matches!(action, None | Some(Action::SetAttributes))
+            && self.compares_memory_files
+            && source.kind == NodeKind::File
+            && self.directories.last().is_some_and(|parent| parent.is_in_memory)
+            && self.options.markers.find_match(key).is_none()
+        {
+            self.count_descendants(1);
+            return self.send_job(Ok(Job { action: Action::Compare, pair }));
+        }
         let Some(action) = action else {
             self.plan.skipped_count += 1;
             return self.count_descendants(1);
@@ -349,10 +436,11 @@ impl Planner {
             && stable_time.is_none()
             && self.options.dry_run_as_json.is_none();
         if !is_complete || marker_index.is_some() {
-            self.plan.observations.insert(key, source.state, stable_time);
+            self.plan.observations.insert(key, source.state, stable_time, None);
         }
+        self.plan.has_marker |= marker_index.is_some();
         if !is_complete || is_unconfirmed {
-            self.plan.pending_files.insert(key, Some(source.state.changed));
+            self.plan.pending_files.insert(key, source.state.changed);
             self.plan.deferred_count += 1;
             self.plan.unconfirmed_marker_count += usize::from(is_complete);
             self.plan.needs_another_pass |= is_complete;

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::collections::HashMap;
 use std::fs::File;
+use std::io;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -10,9 +11,11 @@ use anyhow::Context as _;
 use futures::stream::{self, LocalBoxStream};
 use futures::{FutureExt, Stream, StreamExt};
 use heronfs_client::{
-    Client, Error, PERMISSION_BITS, PutItem, PutSource, TreePath, WriteOptions, read_attributes,
+    Client, CopyCounter, Error, PERMISSION_BITS, PutItem, PutSource, TreePath, WriteOptions,
+    read_attributes,
 };
 use heronfs_net::ControlPool;
+use heronfs_proto::MIN_COPIES;
 use heronfs_proto::index::{
     Attributes, Condition, Entry, IndexError, MAX_REQUEST_BYTES, Mutation, RemoveMode,
 };
@@ -22,10 +25,10 @@ use tokio::task::spawn_blocking;
 
 use super::{Action, Endpoints, Job, Outcomes, Target, TransferOptions};
 use crate::progress::TransferProgress;
-use crate::transfer::ItemOutcome;
+use crate::transfer::{ItemOutcome, SizeLimit};
 use crate::tree::{
-    EntryKey, Location, Node, NodeKind, NodeState, Pair, Root, compare_local_file, hash_local_file,
-    read_local_state,
+    EntryKey, Location, Node, NodeKind, NodeState, Pair, PatternSet, Root, compare_local_file,
+    hash_local_file, read_local_state,
 };
 
 /// This many mutations fit in one request even with the longest paths.
@@ -52,10 +55,14 @@ struct PendingMutation {
 
 pub struct Uploader {
     client: Client,
+    copy_counter: CopyCounter,
     local_root: Arc<File>,
     remote: RemotePath,
     /// Whether a file must still have the state in which the planner has found it complete.
     defers_changed_files: bool,
+    /// These must always have it: a later state can announce files that the pass has not listed.
+    markers: PatternSet,
+    size_limit: SizeLimit,
 }
 
 fn receive_all<T>(mut receiver: mpsc::Receiver<T>) -> impl Stream<Item = T> {
@@ -110,9 +117,12 @@ impl Uploader {
         let entry = create_root(client, remote, source.read_node()?.mode).await?;
         let target = Self {
             client: client.clone(),
+            copy_counter: client.create_copy_counter().await,
             local_root: source.get_local_path(&EntryKey::default()).context("not local")?.root,
             remote: remote.clone(),
             defers_changed_files: options.is_watching || !options.min_age.is_zero(),
+            markers: options.markers.clone(),
+            size_limit: SizeLimit::new(options.is_watching),
         };
         let destination = Some(Root::Remote(remote.clone(), entry.into()));
         Ok(Endpoints { source, destination, target: Arc::new(target) })
@@ -122,17 +132,31 @@ impl Uploader {
         TreePath { root: self.local_root.clone(), relative_path: key.as_path().to_owned() }
     }
 
-    /// Replaces the failure of the file `local` if it no longer has the `state` of its listing.
-    fn defer_changed_file(
+    fn requires_listed_state(&self, key: &EntryKey) -> bool {
+        self.defers_changed_files || self.markers.find_match(key).is_some()
+    }
+
+    /// Defers the file `key` instead of its `error` if it is known to lack the `state` of its listing.
+    fn handle_failure(
         &self,
-        result: anyhow::Result<ItemOutcome>,
-        local: &TreePath,
+        error: anyhow::Error,
+        key: &EntryKey,
         state: &NodeState,
     ) -> anyhow::Result<ItemOutcome> {
-        let has_changed = || read_local_state(local).ok().as_ref() != Some(state);
-        match result {
-            Err(_) if self.defers_changed_files && has_changed() => Ok(ItemOutcome::Deferred),
-            result => result,
+        let has_changed = || match read_local_state(&self.get_local_path(key)) {
+            Ok(current_state) => current_state != *state,
+            Err(error) => {
+                matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory)
+            }
+        };
+        match key.is_directory() {
+            true => Err(error),
+            // This host was cut off for longer than the index keeps an upload.
+            false if matches!(error.downcast_ref(), Some(Error::UploadExpired(_))) => {
+                Ok(ItemOutcome::Deferred)
+            }
+            false if self.requires_listed_state(key) && has_changed() => Ok(ItemOutcome::Deferred),
+            false => Err(self.size_limit.isolate_error(error, state.size)),
         }
     }
 
@@ -141,7 +165,10 @@ impl Uploader {
         let source = match &node.kind {
             NodeKind::Directory => PutSource::Directory,
             NodeKind::Symlink(target) => PutSource::Symlink(target.to_string_lossy().into_owned()),
-            _ if self.defers_changed_files => {
+            _ if job.pair.destination.is_none() && self.size_limit.is_exceeded(node.state.size) => {
+                return Change::None(ItemOutcome::Deferred);
+            }
+            _ if self.requires_listed_state(&job.pair.key) => {
                 PutSource::UnchangedFile(local, node.state.size, node.state.modified)
             }
             _ => PutSource::File(local),
@@ -211,12 +238,12 @@ impl Uploader {
         bar: &TransferProgress,
     ) -> anyhow::Result<Change> {
         let local = self.get_local_path(&job.pair.key);
-        let file = spawn_blocking(move || local.open_regular_file()).await??;
+        let file = spawn_blocking(move || local.open_clean_file()).await??;
         let attributes = read_attributes(&file.metadata()?);
         let is_identical =
             async || compare_local_file(&self.client, &path, entry, &file).await.unwrap_or(false);
         let has_content = is_identical().await;
-        if has_content && self.client.has_required_copies(entry).await {
+        if has_content && self.copy_counter.count_file_copies(entry).await? >= MIN_COPIES.into() {
             let is_unchanged =
                 (attributes.mode, attributes.modified) == (Some(entry.mode), Some(entry.modified));
             return Ok(match is_unchanged {
@@ -304,13 +331,11 @@ impl Target for Uploader {
                     let (items, mutations, outcomes, running_puts) = &*queues;
                     let change = self.prepare_change(&job, bar).await;
                     let Pair { key, source, .. } = job.pair;
-                    let (local, state) = (self.get_local_path(&key), source.map(|it| it.state));
+                    let state = source.map(|it| it.state);
                     // A send fails only if the whole stream is dropped.
                     match change {
                         Ok(Change::Put(item)) => {
-                            running_puts
-                                .borrow_mut()
-                                .insert(item.path.path.clone(), (local, state));
+                            running_puts.borrow_mut().insert(item.path.path.clone(), (key, state));
                             let _ = items.send(item).await;
                         }
                         Ok(Change::Mutation(mutation)) => drop(mutations.send(mutation).await),
@@ -321,7 +346,7 @@ impl Target for Uploader {
                             let error = error
                                 .context(format!("cannot {verb} {}", path.describe_path(&key)));
                             let result = match state {
-                                Some(state) => self.defer_changed_file(Err(error), &local, &state),
+                                Some(state) => self.handle_failure(error, &key, &state),
                                 None => Err(error),
                             };
                             let _ = outcomes.send(result).await;
@@ -333,7 +358,9 @@ impl Target for Uploader {
             let result = result.map(|entry| ItemOutcome::from_entry(&entry));
             let result = result.with_context(|| format!("cannot store {path}"));
             match running_puts.borrow_mut().remove(&path.path) {
-                Some((local, Some(state))) => self.defer_changed_file(result, &local, &state),
+                Some((key, Some(state))) => {
+                    result.or_else(|it| self.handle_failure(it, &key, &state))
+                }
                 _ => result,
             }
         });
