@@ -47,7 +47,6 @@ def has_entry(cluster, path: str) -> bool:
     return exit_code == 0
 
 
-@expect_failure(reason="all removals precede the transfer of a tree whose path has another type")
 def test_sync_keeps_the_copy_of_a_tree_that_is_renamed_onto_a_link(tmp_path):
     source = tmp_path / "source"
     write_files(source, {"notes": b"", "run.tmp/result": bytes(MIB)})
@@ -62,7 +61,6 @@ def test_sync_keeps_the_copy_of_a_tree_that_is_renamed_onto_a_link(tmp_path):
         check_equal(has_entry(cluster, "/data/tree/run.tmp/result"), True)
 
 
-@expect_failure(reason="a deferred file does not postpone the removals")
 def test_sync_keeps_the_copy_of_a_renamed_file_that_it_defers(cluster, prefix, tmp_path):
     write_files(tmp_path, {"notes": b"", "old/log": b"content"})
     cluster.run("sync", tmp_path, f"heronfs:/data/{prefix}")
@@ -73,7 +71,6 @@ def test_sync_keeps_the_copy_of_a_renamed_file_that_it_defers(cluster, prefix, t
     check_equal(any(has_entry(cluster, path) for path in paths), True)
 
 
-@expect_failure(reason="later pages of the listing have the files that the copy has replaced")
 def test_copy_into_a_parent_keeps_the_content_of_its_source(cluster, prefix, tmp_path):
     fillers = {f"run/run/z{index}": b"" for index in range(2 * PAGE_LENGTH)}
     write_files(tmp_path, {"run/run/scan": b"inner", "run/scan": b"outer", **fillers})
@@ -96,7 +93,6 @@ def stop_at_entry(cluster, process: subprocess.Popen, path: str) -> None:
     wait_until(run_interval, path, TIMEOUT_S)
 
 
-@expect_failure(reason="a listing continues at a path, and misses a directory that moves before it")
 def test_copy_has_a_directory_that_is_moved_within_its_source(cluster, prefix, tmp_path):
     fillers = {f"movies/{index:04}": b"" for index in range(2 * PAGE_LENGTH)}
     write_files(tmp_path, {"done/first": b"", "staging/run/result": b"content", **fillers})

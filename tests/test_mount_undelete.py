@@ -4,11 +4,14 @@ import re
 import shlex
 import shutil
 import sqlite3
+import subprocess
+import time
 from contextlib import closing
 from datetime import UTC, datetime
 
 import pytest
 
+from local_cluster import wait_until
 from mount_helpers import run_shell
 
 
@@ -102,6 +105,20 @@ def test_removal_that_a_commit_overlapped_is_refused_with_its_possible_starts(di
     assert list_names(directory) == ["output", "second"]
     directory.cluster.run(*undelete, "--at", earlier)
     assert list_names(directory) == ["first", "output", "second"]
+
+
+def test_removal_by_rm_is_undone_whole_after_a_long_pause(directory):
+    for name in "first", "second":
+        directory.write_remote(name, b"content")
+    argv = ["rm", "-i", "first", "second"]
+    with subprocess.Popen(argv, cwd=directory.path, stdin=subprocess.PIPE, bufsize=0) as process:
+        process.stdin.write(b"y\n")
+        wait_until(lambda: not directory.has_remote("first"), "the first removal")
+        # A pause of 10 s ends a sequence of removals.
+        time.sleep(10.5)
+        process.communicate(b"y\n")
+    directory.cluster.run("undelete", "-r", directory.remote_path)
+    assert list_names(directory) == ["first", "second"]
 
 
 @pytest.mark.xfail(strict=True, reason="the index does not know which process removed an entry")

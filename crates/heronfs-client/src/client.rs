@@ -9,7 +9,8 @@ use heronfs_net::{CallDriver, ControlPool, Credential, Network};
 use heronfs_proto::codec::measure_encoded_size;
 use heronfs_proto::control::{Answer, CallError, Holder, Request, Response, Subject, Target};
 use heronfs_proto::index::{
-    IndexError, IndexRequest, LockId, Mutation, Outcome, Query, Reply, check_request_size,
+    CommandId, IndexError, IndexRequest, LockId, Mutation, Outcome, Query, Reply,
+    check_request_size,
 };
 use heronfs_proto::{BootTime, ClusterParameters, SegmentId};
 use heronfs_routing::{Group, IndexCall, Lookup, Router, RoutingError};
@@ -38,6 +39,7 @@ pub struct Client {
     timeout: Duration,
     always_checks_quorum: bool,
     pub(crate) extends_upload_timeouts: bool,
+    pub(crate) command_id: Option<CommandId>,
     required_lock: Option<LockId>,
     /// Their requests are settled before each mutation, like those of this client.
     related_clients: Option<Arc<[Client]>>,
@@ -125,6 +127,7 @@ impl Client {
             timeout,
             always_checks_quorum: false,
             extends_upload_timeouts: false,
+            command_id: None,
             required_lock: None,
             related_clients: None,
         })
@@ -133,6 +136,12 @@ impl Client {
     /// Returns a clone whose operations fail after `timeout` without progress.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { timeout, ..self.clone() }
+    }
+
+    /// Returns a clone whose removals of single entries belong to `command_id`, so that `undelete -r`
+    /// undoes them together.
+    pub fn with_command_id(&self, command_id: Option<CommandId>) -> Self {
+        Self { command_id, ..self.clone() }
     }
 
     /// Returns a clone for content that cannot be read again. From feature level 4, the index keeps its

@@ -344,7 +344,8 @@ impl Client {
         let needs_version = mode == RemoveMode::Recursive && condition == Condition::Always;
         let deadline = BootTime::now() + self.timeout();
         let (mut removed_count, mut condition) = (0, condition);
-        let mut command_id = None;
+        let has_level = self.network().get_feature_level() >= FeatureLevel::LEVEL_3;
+        let mut command_id = self.command_id.filter(|_| has_level);
         if mode == RemoveMode::Recursive {
             // The reply tells the client the feature level, also after an outage.
             let is_directory = self.stat(path).await?.is_directory();

@@ -83,8 +83,10 @@ impl FileSystem {
         if !has_new_file {
             self.commit_database(location).await?;
         }
+        let client =
+            &self.client.with_command_id(self.processes.find_removal_command(name.thread_id));
         let remove = |condition| async move {
-            match self.client.remove(path, mode, condition).await {
+            match client.remove(path, mode, condition).await {
                 Err(Error::Index(IndexError::NotFound(_)))
                     if has_new_file && condition == Condition::Always =>
                 {

@@ -1,9 +1,12 @@
 //! Whether a thread has run. It applies a reply, or leaves a dropped page, without another request.
 
 use std::fs;
+use std::hash::{BuildHasher, RandomState};
 use std::os::fd::AsRawFd;
+use std::sync::LazyLock;
 use std::time::Duration;
 
+use heronfs_proto::index::CommandId;
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -38,6 +41,17 @@ impl ProcessTable {
 
     fn is_runnable(self, thread_id: u32) -> bool {
         parse_state(self.read_status(thread_id)) == Some('R')
+    }
+
+    /// Identifies the process `thread_id` if it is `rm`, all of whose removals are one command. Another
+    /// program can make unrelated removals for days.
+    pub(crate) fn find_removal_command(self, thread_id: u32) -> Option<CommandId> {
+        static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
+        self.read_file(thread_id, "comm").filter(|name| name.trim_end() == "rm")?;
+        // Its only thread awaits the reply, so it is in no `execve`.
+        let statistics = self.read_file(thread_id, "stat")?;
+        let start_time = statistics.split(' ').nth(21)?;
+        Some(CommandId(HASHER.hash_one((thread_id, start_time))))
     }
 
     /// Precedes the reply to `thread_id`.

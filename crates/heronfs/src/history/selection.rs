@@ -1,8 +1,8 @@
 //! Decides which removals `undelete -r` undoes if the user gives no time.
 //!
 //! A [`CommandId`] identifies the batches of one `heronfs rm -r`. A mount and an S3 client remove
-//! entry by entry, so only their pauses group those removals. Where that permits more than one
-//! answer, the selection fails instead of guessing.
+//! entry by entry, so only their pauses, and the ID that a mount gives `rm`, group those removals.
+//! Where that permits more than one answer, the selection fails instead of guessing.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -45,6 +45,8 @@ struct RemovalLog<'a> {
     unidentified_roots: BTreeSet<NodeId>,
     /// The indexes of the first and the last removal of each command.
     spans: BTreeMap<Command, RangeInclusive<usize>>,
+    /// The index of the first removal of each `rm` on a mount.
+    process_starts: SpillMap<u64, usize>,
 }
 
 fn get_root(removal: &RetiredEntry) -> Option<NodeId> {
@@ -82,11 +84,20 @@ impl<'a> RemovalLog<'a> {
         // `from_iter` would buffer every item.
         let mut unidentified_roots = BTreeSet::new();
         unidentified_roots.extend(unidentified.filter_map(|it| get_root(&it)));
-        let mut log = Self { removals, unidentified_roots, spans: BTreeMap::new() };
+        let mut log = Self {
+            removals,
+            unidentified_roots,
+            spans: BTreeMap::new(),
+            process_starts: SpillMap::default(),
+        };
         for (index, removal) in removals.iter().enumerate() {
             if let Some(command) = log.get_command(&removal) {
                 let span = log.spans.entry(command).or_insert(index..=index);
                 *span = *span.start()..=index;
+            } else if let Some(CommandId(id)) = removal.retirement.command_id
+                && !log.process_starts.contains_key(&id)
+            {
+                log.process_starts.insert(&id, &index);
             }
         }
         log
@@ -125,6 +136,8 @@ impl<'a> RemovalLog<'a> {
             if let Some(command) = self.get_command(&removal) {
                 start = start.min(*self.spans[&command].start());
                 removed_trees.extend(entry.is_directory().then(|| (retirement.path.clone(), ())));
+            } else if let Some(CommandId(id)) = retirement.command_id {
+                start = start.min(self.process_starts.get(&id).unwrap_or(start));
             }
         }
         start
