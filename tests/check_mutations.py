@@ -155,8 +155,8 @@ MUTATIONS = [
     Mutation(
         "confirmation-digest",
         "heronfs-client/src/sequence/copy_check.rs",
-        r"it\.compare_digest\(digest\) == Some\(true\)",
-        "it.compare_digest(digest).is_some()",
+        r"is_equal == Some\(true\)",
+        "is_equal.is_some()",
         ("heronfs-sim", "heronfs-client"),
     ),
     Mutation(

@@ -5,6 +5,7 @@ import os
 import shutil
 import subprocess
 import time
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import pytest
@@ -49,7 +50,6 @@ def cold_cluster(tmp_path):
         yield cluster
 
 
-@expect_failure(reason="the holders must read the trailers of the whole file within one timeout")
 def test_file_is_committed_although_its_trailers_take_longer_than_the_timeout(tmp_path):
     (tmp_path / "file").write_bytes(bytes(LARGE_CHUNK_COUNT * CHUNK_BYTES))
     variables = build_disk_variables(tmp_path, seek_ms=15)
@@ -58,16 +58,39 @@ def test_file_is_committed_although_its_trailers_take_longer_than_the_timeout(tm
         check_success(cluster.run("put", *arguments, check=False))
 
 
-@expect_failure(reason="a confirmation that takes over 3 s counts as a lack of copies")
 def test_repeated_tree_upload_skips_a_file_on_cold_disks(cold_cluster, tmp_path):
     result = cold_cluster.run("put", "--json", "-r", tmp_path / "source", "/data/tree")
     check_equal(json.loads(result.stdout.splitlines()[-1])["written_count"], 0)
 
 
-@expect_failure(reason="the progress of the holders does not restart the timeout")
 def test_file_on_cold_disks_is_copied(cold_cluster):
     arguments = ("--timeout", "4s", "/data/tree/file", "/data/copy")
     check_success(cold_cluster.run("cp", *arguments, check=False))
+
+
+def count_check_threads(cluster):
+    count = 0
+    for process_id in cluster.list_peer_process_ids():
+        for path in Path(f"/proc/{process_id}/task").glob("*/comm"):
+            with suppress(FileNotFoundError, ProcessLookupError):
+                count += path.read_text() == "check\n"
+    return count
+
+
+def test_slow_checks_delay_no_write_and_end_with_their_callers(tmp_path):
+    directory = tmp_path / "cluster"
+    with start_cluster(directory, 3, *CLUSTER_OPTIONS) as cluster:
+        cluster.run("put", "-", "/data/file", input=bytes(SEGMENT_CHUNK_COUNT * CHUNK_BYTES))
+    # The checks of the copies would keep each disk busy for 200 s.
+    variables = build_disk_variables(tmp_path, seek_ms=200) | {"SEEK_EVERY_READ": "1"}
+    with start_cluster(directory, 3, **variables) as cluster:
+        with ExitStack() as stack:
+            for index in range(16):
+                arguments = ("--timeout", "300s", "/data/file", f"/data/copy{index}")
+                stack.enter_context(cluster.start("cp", *arguments))
+            wait_until(lambda: count_check_threads(cluster) >= 3 * 4, "the checks")
+            cluster.run("put", "-", "/data/other", input=bytes(2 * CHUNK_BYTES))
+        wait_until(lambda: count_check_threads(cluster) == 0, "the end of the checks", 30)
 
 
 @expect_failure(reason="a witness spends its time limit on trailers, and re-hashes no chunk")

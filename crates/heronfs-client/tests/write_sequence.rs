@@ -169,14 +169,18 @@ fn only_recent_direct_replies_for_every_chunk_replace_the_confirmation() {
 }
 
 #[test]
-#[should_panic(expected = "the rejection is reported as an outage")]
 fn commit_is_denied_if_the_credential_is_revoked_before_its_confirmation() {
-    let (exit_code, is_sent) = run_commit(|_, request| {
-        let rejection = Some(Err(CallError::Rejected("revoked".to_owned())));
-        matches!(request, Request::ConfirmCopies(_)).then_some(rejection)
-    });
-    assert!(!is_sent);
-    assert_eq!(exit_code, 6, "the rejection is reported as an outage");
+    let run_with_rejection = |is_rejected_by_all: bool| {
+        let is_revoked = std::cell::Cell::new(false);
+        run_commit(|_, request| {
+            let is_confirmation = matches!(request, Request::ConfirmCopies(_));
+            is_revoked.set(is_revoked.get() || is_confirmation && is_rejected_by_all);
+            let rejection = Some(Err(CallError::Rejected("revoked".to_owned())));
+            (is_confirmation || is_revoked.get()).then_some(rejection)
+        })
+    };
+    assert_eq!(run_with_rejection(true), (6, false));
+    assert_eq!(run_with_rejection(false), (4, false), "the holders can have wrong clocks");
 }
 
 /// Returns the exit code of a commit whose first `lost_count` requests get no reply. The holders
@@ -273,7 +277,7 @@ fn copies_that_are_not_yet_gossiped_are_confirmed_without_a_delay() {
     let copies =
         SegmentCopies { chunks: 0b11, holders: [build_contact(10)].into(), ..Default::default() };
     let copies = BTreeMap::from([(SegmentId { blob_id: BLOB_ID, index: 0 }, copies)]);
-    let check = CopyCheck::new(driver.now, &create_router(), copies, driver.now + TIMEOUT);
+    let check = CopyCheck::new(driver.now, &create_router(), copies, TIMEOUT);
     let outcome = driver.run_procedure(check, |_, target, request| match request {
         Request::ConfirmCopies(_) if target.address.port() >= 20 => {
             Some(Ok(Response::Copies(vec![0])))
@@ -292,8 +296,7 @@ fn copies_in_both_parts_of_a_split_ring_are_confirmed() {
     (0..3).for_each(|index| router.record_reply(driver.now, build_contact(index).into()));
     let copies = SegmentCopies { chunks: 0b11, holders: BTreeSet::new(), ..Default::default() };
     let copies = BTreeMap::from([(SegmentId { blob_id: BLOB_ID, index: 0 }, copies)]);
-    let check =
-        CopyCheck::new(driver.now, &router, copies, driver.now + Splice::CONFIRMATION_TIMEOUT);
+    let check = CopyCheck::new(driver.now, &router, copies, Splice::CONFIRMATION_TIMEOUT);
     let outcome = driver.run_procedure(check, |_, target, request| {
         let (port, mut result) = (target.address.port(), answer_call(target, request));
         match &mut result {
@@ -324,8 +327,7 @@ fn thousands_of_segments_are_confirmed_over_a_slow_link() {
             ..Default::default()
         };
         let copies = (0..5000).map(|index| (SegmentId { blob_id: BLOB_ID, index }, copies.clone()));
-        let deadline = driver.now + TIMEOUT;
-        let mut check = CopyCheck::new(driver.now, &create_router(), copies.collect(), deadline);
+        let mut check = CopyCheck::new(driver.now, &create_router(), copies.collect(), TIMEOUT);
         let mut answer = |now: BootTime, _, request: &Request| {
             let Request::ConfirmCopies(segment_ids) = request else { return None };
             link_free_at = link_free_at.max(now) + SEGMENT_TRANSFER_TIME * segment_ids.len() as u32;
@@ -674,7 +676,7 @@ fn write_needs_no_repair_if_a_holder_stalls_and_a_skipped_one_is_healthy() {
         }
     };
     let hashes = blob.copies.values().next().unwrap().hashes.clone();
-    let check = CopyCheck::new(driver.now, &router, blob.copies, driver.now + TIMEOUT);
+    let check = CopyCheck::new(driver.now, &router, blob.copies, TIMEOUT);
     let outcome =
         driver.run_procedure(check, |_, target, request| match (target.address.port(), request) {
             (12, _) | (_, Request::RelayComparison(..)) => None,
@@ -701,8 +703,7 @@ fn holder_counts_only_with_the_expected_content_unless_its_release_cannot_compar
             SegmentCopies { chunks: 0b11, holders, hashes: build_hashes(1), confirmed_at: None },
         )];
         let mut driver = ScriptedDriver::default();
-        let check =
-            CopyCheck::new(driver.now, &create_router(), copies.into(), driver.now + TIMEOUT);
+        let check = CopyCheck::new(driver.now, &create_router(), copies.into(), TIMEOUT);
         let outcome = driver.run_procedure(check, |_, target, request| {
             let marker = if target.address.port() < 12 { Some(1) } else { other_marker };
             match (request, marker) {

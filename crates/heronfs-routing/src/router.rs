@@ -91,6 +91,8 @@ pub(crate) struct State {
     connections: BTreeMap<SocketAddr, ConnectionState>,
     /// A relay, and until when its last answer, if that was slow, explains its silence.
     busy_relay: Option<(SocketAddr, BootTime)>,
+    /// The start and the end of each peer's last slow check of copies.
+    queue_progress: BTreeMap<SocketAddr, (BootTime, BootTime)>,
     voters: BTreeMap<RingKey, (BootTime, Vec<Contact>)>,
     sequences: BTreeMap<RingKey, (BootTime, u64)>,
     latencies: [Option<Duration>; CLASS_COUNT],
@@ -158,6 +160,23 @@ impl Router {
     pub fn list_busy_peers(&self, peers: &[Contact]) -> Vec<PeerId> {
         let get_hint = |hints: &PeerHints| hints.is_busy.then_some(());
         self.lock_state().placed_peers.list_hints(peers, get_hint).into_keys().collect()
+    }
+
+    /// Records that the peer at `address` has finished a slow check of copies that began at `started_at`.
+    pub fn record_queue_progress(&self, now: BootTime, address: SocketAddr, started_at: BootTime) {
+        let progress = &mut self.lock_state().queue_progress;
+        progress.retain(|_, (_, ended_at)| now - *ended_at < HEALTH_LIFETIME);
+        progress.insert(address, (started_at, now));
+    }
+
+    /// Returns the end of the last slow check at `address`, unless it began after `started_at`.
+    pub fn get_queue_progress(
+        &self,
+        address: SocketAddr,
+        started_at: BootTime,
+    ) -> Option<BootTime> {
+        let (start, end) = *self.lock_state().queue_progress.get(&address)?;
+        (start <= started_at).then_some(end)
     }
 
     /// Replaces the seeds.

@@ -35,7 +35,7 @@ pub use digest::BlockVerifier;
 pub use heronfs_memory::PooledBuffer;
 pub use placement_cost::{BLOB_CHOICE_COUNT, PlacedPeer, estimate_placement_cost};
 pub use server::{BlockTraffic, ChunkSink, UploadServer, read_block};
-pub use uploader::{OutgoingChunk, StoredCopies, UploadError, Uploader};
+pub use uploader::{OutgoingChunk, PauseGuard, StoredCopies, UploadError, Uploader};
 pub use window::{Window, WindowPermit};
 
 /// Keeps the buffers of a running upload, up to one window.

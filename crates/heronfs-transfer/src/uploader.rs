@@ -113,6 +113,14 @@ struct UploaderState {
     attempts: TaskTracker,
     monitor: Mutex<ChainMonitor>,
     local_addresses: Mutex<LocalAddresses>,
+    /// Each of its receivers is a [`PauseGuard`].
+    pauses: watch::Sender<()>,
+}
+
+/// While one exists, its [`Uploader`] starts no transmission.
+#[derive(Debug)]
+pub struct PauseGuard {
+    _receiver: watch::Receiver<()>,
 }
 
 /// The results of the attempts at one chunk.
@@ -145,6 +153,7 @@ impl Uploader {
             attempts: TaskTracker::new(),
             monitor: Mutex::default(),
             local_addresses: Mutex::default(),
+            pauses: watch::Sender::new(()),
         }))
     }
 
@@ -152,6 +161,11 @@ impl Uploader {
     /// copies was sent again for its tiers. It tells a slow upload from a stalled one.
     pub fn get_last_progress(&self) -> BootTime {
         self.0.pool.get_last_progress()
+    }
+
+    /// Lets the queue of the link drain: only the chunks that are being transmitted continue.
+    pub fn pause_transmissions(&self) -> PauseGuard {
+        PauseGuard { _receiver: self.0.pauses.subscribe() }
     }
 
     /// Returns the window in which a writer should keep the bytes of its unstored chunks.
@@ -320,6 +334,7 @@ impl UploaderState {
         let may_change = !self.monitor.lock().has_normal_head(chain);
         let (rotation, head_guard) =
             chain.head_rotation.enter_chain(BootTime::now(), chunk_index, may_change).await;
+        self.pauses.closed().await;
         outcome.queue_permit = None;
         let chain_bytes = chain.transmit_window.get_used_bytes();
         let rate_sample = self.link_meter.lock().begin_sample(BootTime::now());

@@ -8,6 +8,7 @@
 mod all_names;
 mod allocation;
 mod blob_upload;
+mod check_timer;
 mod copy_check;
 mod mutate_call;
 mod spare_blobs;

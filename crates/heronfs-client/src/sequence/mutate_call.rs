@@ -5,20 +5,25 @@ use std::time::Duration;
 
 use heronfs_proto::control::{CallError, Response};
 use heronfs_proto::index::{
-    BlobManifest, IndexError, IndexRequest, IndexResponse, MAX_SEQUENCE_AGE, Mutation, Outcome,
-    Query, Reply, RequestId, UploadRequest,
+    BlobManifest, IndexError, IndexRequest, IndexResponse, MAX_BATCH_LENGTH, MAX_SEQUENCE_AGE,
+    Mutation, Outcome, Query, Reply, RequestId, UploadRequest,
 };
 use heronfs_proto::{BlobId, BootTime, ChunkId};
 use heronfs_routing::{CallId, CallSet, Group, IndexCall, Output, Procedure, Router, RoutingError};
 
-use super::copy_check::CopyCheck;
+use super::copy_check::{Comparisons, CopyCheck};
 use super::{Copies, Splice};
 use crate::error::expect_reply;
-use crate::{Error, Result};
+use crate::{Error, ErrorKind, Result};
 
 /// Mutations are sent only to a group that had a quorum this recently. A group that is down then
 /// gives [`Error::Unavailable`] and not [`Error::OutcomeUnknown`].
 const MAX_PROBE_AGE: Duration = Duration::from_secs(1);
+/// During a confirmation, the index gets a request at this interval. It keeps the new blobs pending and
+/// the sequence number recent.
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(MAX_SEQUENCE_AGE.as_secs() / 2);
+/// Once a holder has refused the credential, the index is asked at this interval whether it does too.
+const CREDENTIAL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The last part of the timeout, one in this many, is spent on the abort.
 const ABORT_TIMEOUT_DIVISOR: u32 = 4;
 /// The number of random bits in the nonce of a request.
@@ -59,15 +64,17 @@ pub struct MutateCall {
     copies: Copies,
     nonce: u128,
     timeout: Duration,
-    /// Bounds the probe and the confirmation together.
-    preparation_deadline: BootTime,
+    /// Those of the last confirmation, for the next one.
+    comparisons: Comparisons,
     /// When the confirmation ended and the mutations were first sent.
     sent_at: BootTime,
     calls: CallSet<Result<MutationResults>>,
     phase: Phase,
-    /// The running call of [`Self::advance_hash_append`], and the blobs of all its calls.
-    hash_append: Option<IndexCall>,
+    /// The call to the index that runs during the confirmation.
+    concurrent_call: Option<IndexCall>,
     appended_blob_ids: BTreeSet<BlobId>,
+    keep_alive_at: BootTime,
+    credential_check_at: BootTime,
     unsettled_request_id: Option<RequestId>,
 }
 
@@ -94,12 +101,14 @@ impl MutateCall {
             copies,
             nonce,
             timeout,
-            preparation_deadline: now + timeout,
+            comparisons: Comparisons::new(),
             sent_at: now,
             calls: CallSet::new(router),
             phase: Phase::Finished,
-            hash_append: None,
+            concurrent_call: None,
             appended_blob_ids: BTreeSet::new(),
+            keep_alive_at: now + KEEP_ALIVE_INTERVAL,
+            credential_check_at: now,
             unsettled_request_id: None,
         };
         call.phase = match router.get_sequence(now, call.group.ring_key(), MAX_PROBE_AGE) {
@@ -120,6 +129,14 @@ impl MutateCall {
         self.is_commit
     }
 
+    /// Returns the running confirmation.
+    pub fn get_copy_check_mut(&mut self) -> Option<&mut CopyCheck> {
+        match &mut self.phase {
+            Phase::Confirm(check) | Phase::Reconfirm(check, _) => Some(check),
+            _ => None,
+        }
+    }
+
     fn start_index_call(
         &self,
         now: BootTime,
@@ -131,19 +148,24 @@ impl MutateCall {
 
     fn start_probe(&self, now: BootTime) -> Phase {
         let request = IndexRequest::from_query(Query::GetSequence);
-        Phase::Probe(self.start_index_call(now, request, self.preparation_deadline - now))
+        Phase::Probe(self.start_index_call(now, request, self.timeout))
     }
 
-    fn start_confirmation(&self, now: BootTime) -> Phase {
-        let mut deadline = self.preparation_deadline;
-        if self.has_base() {
-            deadline = deadline.min(now + Splice::CONFIRMATION_TIMEOUT);
-        }
+    fn start_check(&mut self, now: BootTime, copies: Copies, timeout: Duration) -> CopyCheck {
+        let comparisons = std::mem::take(&mut self.comparisons);
+        CopyCheck::with_comparisons(now, &self.router, copies, timeout, comparisons)
+    }
+
+    fn start_confirmation(&mut self, now: BootTime) -> Phase {
         // All or none, because the replies would age while other segments are confirmed.
         let is_confirmed = (self.copies.values())
             .all(|copies| copies.confirmed_at.is_some_and(|time| now - time <= MAX_RECEIPT_AGE));
         let copies = if is_confirmed { Copies::new() } else { self.copies.clone() };
-        Phase::Confirm(CopyCheck::new(now, &self.router, copies, deadline))
+        let check = self.start_check(now, copies, self.timeout);
+        Phase::Confirm(match self.has_base() {
+            true => check.with_shortage_timeout(Splice::CONFIRMATION_TIMEOUT),
+            false => check,
+        })
     }
 
     /// Returns whether this is an edit that shares chunks. Missing copies of those may never
@@ -175,41 +197,63 @@ impl MutateCall {
         while let Some(next_phase) = self.poll_phase(now) {
             self.phase = next_phase;
         }
-        self.advance_hash_append(now);
+        self.advance_concurrent_call(now);
     }
 
-    /// Sends the index the hashes of each new blob whose confirmation waits for a copy with other
-    /// content. Its holder deletes that copy only on the index's answer, and repair then replaces it.
-    fn advance_hash_append(&mut self, now: BootTime) {
+    /// Runs the requests of [`Self::select_concurrent_request`]. Only a refused credential ends the call.
+    fn advance_concurrent_call(&mut self, now: BootTime) {
         loop {
-            if let Some(call) = &mut self.hash_append {
-                if self.calls.drain_child(call).is_none() {
-                    return;
+            if let Some(call) = &mut self.concurrent_call {
+                let Some(outcome) = self.calls.drain_child(call) else { return };
+                self.concurrent_call = None;
+                if let Err(error) = outcome.map_err(Error::from).and_then(|it| Ok(it.result?))
+                    && error.kind() == ErrorKind::PermissionDenied
+                    && let Phase::Confirm(check) = &mut self.phase
+                    && check.has_rejection()
+                {
+                    check.finish(Err(error));
+                    return self.run_due_work(now);
                 }
-                self.hash_append = None;
             }
-            let Phase::Confirm(check) = &self.phase else { return };
-            let blob_ids = &check.list_mismatched_blobs(now) - &self.appended_blob_ids;
-            if blob_ids.is_empty() {
-                return;
-            }
-            let manifests = self.mutations.iter().flat_map(get_manifests);
-            let mut pages = manifests.map(|manifest| &manifest.chunk_hashes);
-            let Some(page) = pages.find(|page| blob_ids.contains(&page.blob_id)) else { return };
-            self.appended_blob_ids.insert(page.blob_id);
-            let request = IndexRequest::Upload(UploadRequest::AppendHashes(page.clone()));
-            self.hash_append = Some(self.start_index_call(now, request, self.timeout));
+            let Some(request) = self.select_concurrent_request(now) else { return };
+            self.concurrent_call = Some(self.start_index_call(now, request, self.timeout));
         }
+    }
+
+    /// Returns the request to the index that the confirmation needs at `now`.
+    ///
+    /// The index gets the hashes of each new blob that waits for a copy with other content. Its holder
+    /// deletes that copy only on the index's answer, and repair then replaces it.
+    fn select_concurrent_request(&mut self, now: BootTime) -> Option<IndexRequest> {
+        let Phase::Confirm(check) = &self.phase else { return None };
+        let probe = IndexRequest::from_query(Query::GetSequence);
+        if check.has_rejection() && self.credential_check_at <= now {
+            self.credential_check_at = now + CREDENTIAL_CHECK_INTERVAL;
+            return Some(probe);
+        }
+        let manifests = self.mutations.iter().flat_map(get_manifests);
+        let mut pages = manifests.map(|manifest| &manifest.chunk_hashes);
+        if self.keep_alive_at <= now {
+            self.keep_alive_at = now + KEEP_ALIVE_INTERVAL;
+            let blob_ids = Vec::from_iter(pages.map(|page| page.blob_id).take(MAX_BATCH_LENGTH));
+            return Some(match blob_ids.is_empty() {
+                true => probe,
+                false => IndexRequest::Upload(UploadRequest::KeepAlive(blob_ids)),
+            });
+        }
+        let blob_ids = &check.list_mismatched_blobs(now) - &self.appended_blob_ids;
+        let page = pages.find(|page| blob_ids.contains(&page.blob_id))?;
+        self.appended_blob_ids.insert(page.blob_id);
+        Some(IndexRequest::Upload(UploadRequest::AppendHashes(page.clone())))
     }
 
     fn poll_phase(&mut self, now: BootTime) -> Option<Phase> {
         if let Phase::Confirm(check) = &self.phase
             && check.poll_timeout().is_none()
-            && let Some(call) = &mut self.hash_append
+            && let Some(mut call) = self.concurrent_call.take()
         {
             call.abort();
-            self.calls.drain_child(call);
-            self.hash_append = None;
+            self.calls.drain_child(&mut call);
         }
         let outcome = match &mut self.phase {
             Phase::Probe(call) => match self.calls.drain_child(call)? {
@@ -220,7 +264,10 @@ impl MutateCall {
                 Err(error) => Err(error.into()),
             },
             Phase::Confirm(check) => match self.calls.drain_child(check)? {
-                Ok(()) => return Some(self.start_mutation(now)),
+                Ok(()) => {
+                    self.comparisons = check.take_comparisons();
+                    return Some(self.start_mutation(now));
+                }
                 Err(Error::Unavailable(cause)) if self.has_base() => {
                     Err(Error::SpliceUnconfirmed(cause))
                 }
@@ -257,9 +304,10 @@ impl MutateCall {
         self.unsettled_request_id.take_if(|_| !matches!(outcome, Err(Error::OutcomeUnknown(_))));
         match outcome {
             Ok(results) if now - self.sent_at > MAX_UNCHECKED_COMMIT_DURATION => {
-                let deadline = (self.sent_at + self.timeout).max(now + MIN_RECHECK_TIMEOUT);
+                let timeout =
+                    self.timeout.saturating_sub(now - self.sent_at).max(MIN_RECHECK_TIMEOUT);
                 let copies = select_committed_copies(std::mem::take(&mut self.copies), &results);
-                Some(Phase::Reconfirm(CopyCheck::new(now, &self.router, copies, deadline), results))
+                Some(Phase::Reconfirm(self.start_check(now, copies, timeout), results))
             }
             outcome => {
                 self.calls.finish(outcome);
@@ -311,7 +359,7 @@ impl Procedure for MutateCall {
         call_id: CallId,
         result: Result<Response, CallError>,
     ) {
-        if let Some(call) = &mut self.hash_append {
+        if let Some(call) = &mut self.concurrent_call {
             call.handle_response(now, call_id, result.clone());
         }
         match &mut self.phase {
@@ -327,7 +375,7 @@ impl Procedure for MutateCall {
     }
 
     fn handle_timeout(&mut self, now: BootTime) {
-        if let Some(call) = &mut self.hash_append {
+        if let Some(call) = &mut self.concurrent_call {
             call.handle_timeout(now);
         }
         match &mut self.phase {
@@ -346,8 +394,8 @@ impl Procedure for MutateCall {
                 call.poll_timeout()
             }
             Phase::Confirm(check) | Phase::Reconfirm(check, _) => {
-                let append_time = self.hash_append.as_ref().and_then(IndexCall::poll_timeout);
-                check.poll_timeout().into_iter().chain(append_time).min()
+                let call_time = self.concurrent_call.as_ref().and_then(IndexCall::poll_timeout);
+                check.poll_timeout().into_iter().chain(call_time).min()
             }
             Phase::Finished => None,
         }

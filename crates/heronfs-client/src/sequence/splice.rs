@@ -27,7 +27,7 @@ pub struct Splice {
 }
 
 impl Splice {
-    /// Chunks whose copies are not confirmed within this time are uploaded again.
+    /// Chunks are uploaded again if their live holders have reported too few copies for this long.
     pub const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
 
     /// Plans a file of `length` bytes that equals `base` in the sorted `unchanged_ranges`. Returns

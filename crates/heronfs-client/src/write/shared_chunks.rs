@@ -10,14 +10,15 @@ use heronfs_proto::path::{Name, VolumePath};
 use heronfs_proto::{
     BootTime, CHUNKS_PER_SEGMENT, ChunkBitmap, FeatureLevel, SegmentHashes, SegmentId,
 };
+use heronfs_routing::Procedure;
 
 use crate::error::expect_reply;
 use crate::sequence::{Copies, CopyCheck, Splice, list_chunks_in_ranges, list_file_chunks};
 use crate::{Client, Error, Result};
 
 const MAX_CONCURRENT_LOOKUPS: usize = 32;
-/// Each compared chunk can cost its holders a seek, within the 2 s of a confirmation. So the content
-/// of a larger file is compared in a sample, of at least 2 chunks of each segment.
+/// Each compared chunk can cost its holders a seek. So the content of a larger file is compared in a
+/// sample, of at least 2 chunks of each segment.
 const MAX_COMPARED_CHUNK_COUNT: usize = 256;
 
 /// Returns at most `max_count` evenly spaced bits of `chunks`, including the last. For a pack it returns
@@ -56,11 +57,11 @@ impl Client {
         expect_reply!(result, Some(result) => result)?
     }
 
-    /// Returns whether 3 live peers confirm each chunk of the file `entry` within a few seconds.
+    /// Returns whether 3 live peers confirm each chunk of the file `entry`. Missing copies show within a
+    /// few seconds. A live holder counts as failed only after the timeout without progress.
     pub async fn has_required_copies(&self, entry: &Entry) -> bool {
-        let client = self.with_timeout(self.timeout().min(Splice::CONFIRMATION_TIMEOUT));
         let mut copies = list_file_chunks(self.parameters().chunk_size, entry);
-        let result = client.find_and_confirm_copies(&mut copies).await;
+        let result = self.find_and_confirm_copies(&mut copies).await;
         result.inspect_err(|error| tracing::info!(%error, "a stored file lacks copies")).is_ok()
     }
 
@@ -76,17 +77,16 @@ impl Client {
     ) -> Option<Splice> {
         let chunk_size = self.parameters().chunk_size;
         let mut splice = Splice::from_base(base, chunk_size, unchanged_ranges, length)?;
-        let client = self.with_timeout(self.timeout().min(Splice::CONFIRMATION_TIMEOUT));
         if let Some(blob) = base.blobs.iter().find(|blob| !blob.is_encrypted)
             && self.network().get_feature_level() >= FeatureLevel::LEVEL_3
         {
             // The blob may have been replaced since `base` was read, and only the new copies count.
             let query = Query::Stat { path: VolumePath::ROOT, version: Some(base.version) };
-            let reply = client.query(blob.blob_id.volume_id, query).await.ok()?;
+            let reply = self.query(blob.blob_id.volume_id, query).await.ok()?;
             let Reply::Entry(base) = reply else { return None };
             splice = Splice::from_base(&base, chunk_size, unchanged_ranges, length)?;
         }
-        let result = client.find_and_confirm_copies(&mut splice.copies).await;
+        let result = self.find_and_confirm_copies(&mut splice.copies).await;
         result.inspect_err(|error| tracing::info!(%error, "the base is not reused")).ok()?;
         Some(splice)
     }
@@ -134,9 +134,32 @@ impl Client {
     /// Adds the holders to `copies`, and waits until 3 live ones have confirmed each chunk.
     async fn find_and_confirm_copies(&self, copies: &mut Copies) -> Result<()> {
         self.add_holders(copies).await?;
-        let now = BootTime::now();
-        let check = CopyCheck::new(now, self.router(), copies.clone(), now + self.timeout());
-        self.create_call_driver().run_procedure(check).await
+        let check = CopyCheck::new(BootTime::now(), self.router(), copies.clone(), self.timeout())
+            .with_shortage_timeout(Splice::CONFIRMATION_TIMEOUT);
+        self.run_confirmation(check, |check| Some(check)).await
+    }
+
+    /// Runs `procedure`, and pauses the uploads of this client whenever its [`CopyCheck`] needs that.
+    pub(crate) async fn run_confirmation<P: Procedure>(
+        &self,
+        mut procedure: P,
+        get_check: fn(&mut P) -> Option<&mut CopyCheck>,
+    ) -> P::Outcome {
+        let (mut driver, uploader) = (self.create_call_driver(), &self.write_state().uploader);
+        let mut pause = None;
+        loop {
+            if let Some(outcome) = driver.apply_outputs(&mut procedure) {
+                return outcome;
+            }
+            match get_check(&mut procedure).filter(|check| check.needs_upload_pause()) {
+                Some(check) => {
+                    pause.get_or_insert_with(|| uploader.pause_transmissions());
+                    check.handle_link_progress(uploader.get_last_progress());
+                }
+                None => pause = None,
+            }
+            driver.deliver_input(&mut procedure).await;
+        }
     }
 }
 

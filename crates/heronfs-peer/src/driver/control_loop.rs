@@ -63,6 +63,8 @@ pub(super) struct ControlLoop {
     request_count: u64,
     calls: HashMap<CallId, AbortOnDropHandle<()>>,
     pulls: HashMap<ChunkId, CancellationToken>,
+    /// The running checks of copies.
+    copy_checks: HashMap<RequestToken, CancellationToken>,
     has_exited: bool,
 }
 
@@ -90,6 +92,7 @@ impl ControlLoop {
             request_count: 0,
             calls: HashMap::new(),
             pulls: HashMap::new(),
+            copy_checks: HashMap::new(),
             has_exited: false,
         }
     }
@@ -116,6 +119,7 @@ impl ControlLoop {
             if next_idle_search_at <= now {
                 next_idle_search_at = now + IDLE_SEARCH_INTERVAL;
                 self.close_distant_connections();
+                self.cancel_abandoned_checks();
             }
             run_duration += now - woken_at;
             if run_duration >= MAX_RUN_DURATION {
@@ -147,6 +151,18 @@ impl ControlLoop {
         let neighbors = BTreeSet::from_iter(contacts.map(Target::from));
         self.pool
             .close_idle_connections(DISTANT_IDLE_TIMEOUT, |target| neighbors.contains(&target));
+    }
+
+    /// Ends each check of copies whose caller has closed its connection.
+    fn cancel_abandoned_checks(&mut self) {
+        let is_expired =
+            |caller: &Caller| matches!(caller, Caller::Remote(_, it) if it.is_expired());
+        let abandoned =
+            self.copy_checks.extract_if(|it, _| self.callers.get(it).is_none_or(is_expired));
+        for (token, cancellation) in Vec::from_iter(abandoned) {
+            cancellation.cancel();
+            self.callers.remove(&token);
+        }
     }
 
     fn handle_event(&mut self, event: ControlEvent) {
@@ -181,6 +197,7 @@ impl ControlLoop {
         match &input {
             PeerInput::Response(call_id, _) => drop(self.calls.remove(call_id)),
             PeerInput::PullFinished(chunk_id, _) => drop(self.pulls.remove(chunk_id)),
+            PeerInput::CopiesChecked(token, _) => drop(self.copy_checks.remove(token)),
             PeerInput::HostState(host) => {
                 self.pool.set_advertised_address(host.address);
                 self.index_settings.consensus.set_advertised_address(host.address);
@@ -222,7 +239,8 @@ impl ControlLoop {
                 self.bulk_runtime.spawn(self.plane.clone().read_chunks(read));
             }
             PeerOutput::CheckCopies(token, copies) => {
-                tokio::spawn(check_copies(self.plane.clone(), token, copies));
+                let cancellation = self.copy_checks.entry(token).or_default().clone();
+                tokio::spawn(check_copies(self.plane.clone(), token, copies, cancellation));
             }
             PeerOutput::CountChunkFiles(token) => {
                 self.bulk_runtime.spawn(count_chunk_files(self.plane.clone(), token));

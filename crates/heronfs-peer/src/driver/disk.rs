@@ -15,7 +15,7 @@ use heronfs_proto::{BootTime, ChunkBitmap, ChunkId, SegmentId};
 use heronfs_store::Store;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio_util::sync::CancellationToken;
 
 use super::running_operations::RunningOperations;
@@ -24,8 +24,9 @@ use super::running_operations::RunningOperations;
 pub(super) const THREAD_KEEP_ALIVE: Duration = Duration::from_secs(1);
 /// The fsyncs of one disk that may overlap, and likewise its reads.
 const MAX_FOREGROUND_THREAD_COUNT: usize = 16;
-/// The confirmations of copies that may wait for one disk at once.
-const MAX_CHECK_THREAD_COUNT: usize = 4;
+/// The confirmations of copies that may run on one disk at once, and the slow ones among them.
+const MAX_CHECK_THREAD_COUNT: usize = 8;
+const MAX_SLOW_CHECK_COUNT: usize = 4;
 const MAX_BACKGROUND_THREAD_COUNT: usize = 2;
 /// A higher value lets a busy host starve the re-hash that a witness must finish in 10 s.
 const BACKGROUND_NICENESS: i32 = 10;
@@ -55,6 +56,8 @@ pub(super) struct Disk {
     pools: [Handle; 4],
     state: Arc<Mutex<QueueState>>,
     pub running: RunningOperations,
+    /// A confirmation that waits for seeks needs one, so the other threads stay free for those of writers.
+    pub slow_check_permits: Arc<Semaphore>,
     pub condition: Arc<DiskCondition>,
 }
 
@@ -171,7 +174,8 @@ impl Disk {
         let statistics = open_device_statistics(data_directory).ok();
         let state = Arc::new(Mutex::new(QueueState { statistics, ..QueueState::default() }));
         let (running, condition) = Default::default();
-        Self { store, workers, pools, state, running, condition }
+        let slow_check_permits = Arc::new(Semaphore::new(MAX_SLOW_CHECK_COUNT));
+        Self { store, workers, pools, state, running, slow_check_permits, condition }
     }
 
     /// Returns the failure that the monitor has found.

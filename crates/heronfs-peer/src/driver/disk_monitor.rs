@@ -8,6 +8,7 @@ use heronfs_proto::{ChunkId, Hash};
 use heronfs_store::Store;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
 
 use super::data_plane::{DataPlane, VerifyOutcome, classify_check, read_chunk_hash};
 use super::disk::{Disk, DiskFailure, Priority};
@@ -22,12 +23,20 @@ const DISK_TIMEOUT: Duration = Duration::from_secs(120);
 /// The file of each chunk is checked once in this many intervals, which is 5 minutes.
 const INTERVALS_PER_PASS: usize = 60;
 const MIN_BATCH_LENGTH: usize = 256;
+/// A confirmation is slow once it has taken the first duration, plus the second for each chunk so far.
+const FAST_CHECK_DURATION: Duration = Duration::from_millis(30);
+const FAST_CHUNK_DURATION: Duration = Duration::from_micros(500);
 
-/// Performs a [`crate::PeerOutput::CheckCopies`].
+/// The index of a segment in the request, a chunk of it, and whether its hash is compared.
+type ChunkCheck = (usize, ChunkId, bool);
+type CheckResult = (usize, ChunkId, Result<Option<Hash>, VerifyOutcome>);
+
+/// Performs a [`crate::PeerOutput::CheckCopies`]. After the `cancellation` it sends no result.
 pub(super) async fn check_copies(
     plane: Arc<DataPlane>,
     token: RequestToken,
     mut copies: Vec<CheckedCopies>,
+    cancellation: CancellationToken,
 ) {
     let (mut intact, mut losses) = (vec![0; copies.len()], Vec::new());
     for disk in plane.disks.list_disks() {
@@ -39,17 +48,8 @@ pub(super) async fn check_copies(
         if chunks.is_empty() {
             continue;
         }
-        let running = disk.running.clone();
-        let check_chunks = move |store: &Store| {
-            let check = |(index, id, is_compared)| {
-                let _running = running.start_operation();
-                (index, id, check_copy(store, id, is_compared))
-            };
-            Vec::from_iter(chunks.into_iter().map(check))
-        };
         let mut lost_ids = Vec::new();
-        let results = disk.run_chunk_operation(Priority::Check, check_chunks).await;
-        for (index, chunk_id, result) in results.unwrap_or_default() {
+        for (index, chunk_id, result) in check_chunks(disk, chunks, &cancellation).await {
             match result {
                 Ok(hash) => {
                     intact[index] |= chunk_id.bit();
@@ -63,9 +63,48 @@ pub(super) async fn check_copies(
         losses.push((disk, lost_ids));
     }
     copies.iter_mut().zip(intact).for_each(|(segment, chunks)| segment.chunks = chunks);
-    plane.core.send_input(PeerInput::CopiesChecked(token, copies)).await;
+    if !cancellation.is_cancelled() {
+        plane.core.send_input(PeerInput::CopiesChecked(token, copies)).await;
+    }
     for (disk, lost_ids) in losses {
         withdraw_chunks(&plane, disk, lost_ids).await;
+    }
+}
+
+/// Checks `chunks` until the `cancellation`. If that is slow, it continues behind the other slow checks.
+async fn check_chunks(
+    disk: &Disk,
+    chunks: Vec<ChunkCheck>,
+    cancellation: &CancellationToken,
+) -> Vec<CheckResult> {
+    let (mut chunks, mut results, mut permit) = (chunks.into_iter(), Vec::new(), None);
+    loop {
+        let (running, token) = (disk.running.clone(), cancellation.clone());
+        let has_permit = permit.is_some();
+        let run_checks = move |store: &Store| {
+            let start = Instant::now();
+            let is_fast =
+                |count| start.elapsed() < FAST_CHECK_DURATION + FAST_CHUNK_DURATION * count;
+            while !token.is_cancelled()
+                && (has_permit || is_fast(results.len() as u32))
+                && let Some((index, chunk_id, is_compared)) = chunks.next()
+            {
+                let _running = running.start_operation();
+                results.push((index, chunk_id, check_copy(store, chunk_id, is_compared)));
+            }
+            (chunks, results)
+        };
+        let Some(state) = disk.run_chunk_operation(Priority::Check, run_checks).await else {
+            return Vec::new();
+        };
+        (chunks, results) = state;
+        if has_permit || chunks.len() == 0 {
+            return results;
+        }
+        permit = cancellation.run_until_cancelled(disk.slow_check_permits.acquire()).await;
+        if permit.is_none() {
+            return results;
+        }
     }
 }
 

@@ -85,6 +85,6 @@ impl ClientIo {
             }
         }
         let (now, copies) = (self.now(), splice.copies.clone());
-        self.run_procedure(CopyCheck::new(now, &self.router, copies, now + timeout)).await
+        self.run_procedure(CopyCheck::new(now, &self.router, copies, timeout)).await
     }
 }

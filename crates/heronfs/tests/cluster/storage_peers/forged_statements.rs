@@ -217,7 +217,7 @@ fn storage_peer_confirms_no_copy_of_another_holder_and_an_index_peer_does() {
         let copies = SegmentCopies { chunks: 1, holders, ..SegmentCopies::default() };
         let (now, segments) = (BootTime::now(), [(chunk_id.segment_id(), copies)].into());
         impostor.runtime.block_on(async {
-            let check = CopyCheck::new(now, &router, segments, now + timeout);
+            let check = CopyCheck::new(now, &router, segments, timeout);
             CallDriver::new(&create_admin_pool(&cluster), &router).run_procedure(check).await
         })
     };
