@@ -52,6 +52,12 @@ impl Simulation {
         self.history.get_content(file.blob_id).into_iter().map(count_copies).collect()
     }
 
+    /// Returns one of `files` that has a chunk with under 3 or over 6 live copies.
+    pub(crate) fn find_unsettled_file(&self, files: &[FileVersion]) -> Option<FileVersion> {
+        let is_in_range = |count: &usize| SETTLED_COPY_COUNTS.contains(count);
+        files.iter().copied().find(|&file| !self.count_live_copies(file).iter().all(is_in_range))
+    }
+
     /// Advances until every chunk of `files` has 3 to 6 live copies and no peer pulls or drops.
     /// Returns the time until the counts were last out of range. Panics after 15 minutes.
     #[track_caller]
@@ -74,10 +80,8 @@ impl Simulation {
         while self.now - quiet_since < QUIET_PERIOD {
             let change_count = count_changes(self);
             self.advance_time(Duration::from_secs(1));
-            let is_in_range = |count: &usize| SETTLED_COPY_COUNTS.contains(count);
-            let outlier =
-                files.iter().find(|&&file| !self.count_live_copies(file).iter().all(is_in_range));
-            if let Some(&file) = outlier {
+            let outlier = self.find_unsettled_file(files);
+            if let Some(file) = outlier {
                 repair_time = self.now - started_at;
                 let holders = || {
                     self.history

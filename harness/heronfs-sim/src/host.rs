@@ -7,6 +7,7 @@ use heronfs_proto::index::UnixTime;
 use heronfs_proto::{BootTime, Contact, PeerId};
 
 use crate::PeerSettings;
+use crate::bad_holders::HolderFault;
 use crate::client::ClientProcess;
 use crate::disk::Disk;
 use crate::event::{Event, Timer};
@@ -63,6 +64,7 @@ pub(crate) struct Host {
     pub side: u8,
     pub settings: PeerSettings,
     pub disk: Disk,
+    pub holder_fault: Option<HolderFault>,
     /// An administrator's `retire` command that has not ended.
     pub retirement: Option<RetirementStart>,
 }
@@ -83,6 +85,7 @@ impl Host {
             side: 0,
             settings,
             disk: Disk::default(),
+            holder_fault: None,
             retirement: None,
         }
     }

@@ -4,6 +4,7 @@
 //! procedures in virtual time, on models of the network and the disks. A seed determines the whole
 //! run. A violated invariant panics.
 
+mod bad_holders;
 mod byzantine;
 mod calls;
 pub mod campus;
@@ -40,8 +41,8 @@ pub use lease_run::{run_lease_seed, run_reservation_seed};
 pub use lost_log_run::run_lost_log_seed;
 pub use peer::RetirementStart;
 pub use random_run::{
-    RunReport, run_seed, run_seed_with_byzantine_peer, run_seed_with_large_peers,
-    run_seed_with_packs, run_seed_with_roles, run_seed_with_stripes,
+    RunReport, run_seed, run_seed_with_bad_holders, run_seed_with_byzantine_peer,
+    run_seed_with_large_peers, run_seed_with_packs, run_seed_with_roles, run_seed_with_stripes,
 };
 pub use roles::IndexPeerLoad;
 pub use simulation::{Counters, Simulation};

@@ -10,8 +10,8 @@ use clap::{Parser, Subcommand};
 use heronfs_check::figures::format_summary;
 use heronfs_sim::{
     RunReport, campus, run_lease_seed, run_lost_log_seed, run_reservation_seed, run_seed,
-    run_seed_with_byzantine_peer, run_seed_with_large_peers, run_seed_with_packs,
-    run_seed_with_roles, run_seed_with_stripes,
+    run_seed_with_bad_holders, run_seed_with_byzantine_peer, run_seed_with_large_peers,
+    run_seed_with_packs, run_seed_with_roles, run_seed_with_stripes,
 };
 use parking_lot::Mutex;
 use tracing_subscriber::EnvFilter;
@@ -58,6 +58,9 @@ struct Arguments {
     /// Run holders that race to create the same names exclusively, with reservations of one or all names.
     #[arg(long, conflicts_with_all = ["lost_log", "packs", "roles", "stripes", "large_peers", "byzantine", "leases"])]
     reservations: bool,
+    /// End with a repair beside peers that keep a hung disk, a quota, or a slow or lossy link.
+    #[arg(long, conflicts_with_all = ["lost_log", "packs", "roles", "stripes", "large_peers", "byzantine", "leases", "reservations"])]
+    bad_holders: bool,
     /// Stop after this many violations.
     #[arg(long, default_value_t = 20)]
     max_violations: usize,
@@ -102,6 +105,7 @@ fn run_random_seeds(arguments: &Arguments) -> ExitCode {
         (true, _) => run_lost_log_seed,
         (_, true) => run_seed_with_packs,
         _ if arguments.byzantine => run_seed_with_byzantine_peer,
+        _ if arguments.bad_holders => run_seed_with_bad_holders,
         _ if arguments.leases => run_lease_seed,
         _ if arguments.reservations => run_reservation_seed,
         _ if arguments.roles => run_seed_with_roles,

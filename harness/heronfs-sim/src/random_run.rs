@@ -73,6 +73,7 @@ pub struct RunReport {
     pub index_recovery_time: Duration,
     /// An upper bound on the time from the end of the faults until every chunk had 3 to 6 copies.
     /// With a Byzantine peer, the longest time from a failure until every chunk had 2 honest holders.
+    /// With bad holders, the time of the repair beside them.
     pub repair_time: Duration,
     /// The totals of the simulation.
     pub counters: Counters,
@@ -115,8 +116,15 @@ pub fn run_seed_with_byzantine_peer(seed: u64) -> RunReport {
     run_random_cluster(seed, Variant::Byzantine)
 }
 
+/// Like [`run_seed`], but it ends with a repair beside peers that keep a hung disk, a quota, or a slow
+/// or lossy link.
+pub fn run_seed_with_bad_holders(seed: u64) -> RunReport {
+    run_random_cluster(seed, Variant::BadHolders)
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Variant {
+    BadHolders,
     Byzantine,
     Plain,
     Packs,
@@ -197,7 +205,7 @@ fn run_random_cluster(seed: u64, variant: Variant) -> RunReport {
     let faults_ended_at = if is_byzantine { simulation.now() } else { faults_ended_at };
     let (files, repair_time) =
         check_convergence(&mut simulation, verifier, root.clone(), faults_ended_at);
-    let repair_time = byzantine_repair_time.unwrap_or(repair_time);
+    let mut repair_time = byzantine_repair_time.unwrap_or(repair_time);
     check_reclaim(&mut simulation, &files, retention, is_byzantine);
     if variant == Variant::LargePeers {
         simulation.check_ring_settles(&files);
@@ -205,10 +213,14 @@ fn run_random_cluster(seed: u64, variant: Variant) -> RunReport {
     if seed % FINAL_FAULT_SEED_PERIOD == 2 {
         check_repair_of_read_only_disks(&mut simulation, &files);
     }
-    check_loss_of_two_peers(&mut simulation, root.clone());
-    if seed % FINAL_FAULT_SEED_PERIOD == 1 {
-        simulation.wait_for_settled_copies(&files);
-        simulation.check_repair_in_full_cluster(&root);
+    if variant == Variant::BadHolders {
+        repair_time = simulation.check_repair_beside_bad_holders(&files, &root);
+    } else {
+        check_loss_of_two_peers(&mut simulation, root.clone());
+        if seed % FINAL_FAULT_SEED_PERIOD == 1 {
+            simulation.wait_for_settled_copies(&files);
+            simulation.check_repair_in_full_cluster(&root);
+        }
     }
     RunReport {
         trace_hash: simulation.get_trace_hash(),

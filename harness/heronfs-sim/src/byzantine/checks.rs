@@ -19,7 +19,7 @@ impl Simulation {
         holders
     }
 
-    fn list_file_chunks(&self, files: &[FileVersion]) -> Vec<ChunkId> {
+    pub(crate) fn list_file_chunks(&self, files: &[FileVersion]) -> Vec<ChunkId> {
         files.iter().flat_map(|file| self.history.get_content(file.blob_id)).collect()
     }
 

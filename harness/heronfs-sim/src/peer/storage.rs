@@ -88,6 +88,11 @@ impl Simulation {
         class: DiskClass,
         event: LocalEvent,
     ) {
+        if let LocalEvent::Write(chunk_id, origin) = event
+            && self.apply_holder_fault(host_id, chunk_id, origin)
+        {
+            return;
+        }
         let byte_count = self.config.parameters.chunk_size.bytes();
         let job = DiskJob { class, byte_count, is_write: matches!(event, LocalEvent::Write(..)) };
         self.data_plane.submit_peer_job(host_id, job, event);

@@ -58,3 +58,8 @@ fn striped_files_and_their_edits_survive_random_faults() {
     let reports = Vec::from_iter((0..3).map(heronfs_sim::run_seed_with_stripes));
     assert!(reports.iter().any(|report| report.counters.shared_chunk_count > 64));
 }
+
+#[test]
+fn repair_ends_beside_peers_that_stay_hung_full_or_slow() {
+    (0..3).for_each(|seed| _ = heronfs_sim::run_seed_with_bad_holders(seed));
+}
