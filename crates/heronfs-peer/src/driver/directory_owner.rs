@@ -73,6 +73,41 @@ pub(super) fn check_owner(directory: &Path, data_directory: &Path) -> Result<(),
     )))
 }
 
+/// Returns the mount points in `table`, which has the format of `fstab`.
+fn list_mount_points(table: &[u8]) -> Vec<PathBuf> {
+    let table = String::from_utf8_lossy(table);
+    let entries = table.lines().filter(|line| !line.trim_start().starts_with('#'));
+    let paths = entries.filter_map(|line| line.split_whitespace().nth(1));
+    paths.map(|it| PathBuf::from(it.replace("\\040", " "))).collect()
+}
+
+/// Returns a mount point above or at `directory` that the table `configured` has and `mounted` lacks.
+fn find_absent_mount(directory: &Path, configured: &[u8], mounted: &[u8]) -> Option<PathBuf> {
+    let path = std::path::absolute(directory).ok()?;
+    let real_path = path.ancestors().find_map(|it| it.canonicalize().ok())?;
+    // No other mount point is accessed, because its server may not answer.
+    let mut mount_points = list_mount_points(configured);
+    mount_points
+        .retain(|it| it.parent().is_some() && (path.starts_with(it) || real_path.starts_with(it)));
+    let mounted = list_mount_points(mounted);
+    mount_points.into_iter().find(|it| !it.canonicalize().is_ok_and(|it| mounted.contains(&it)))
+}
+
+/// Fails if `/etc/fstab` has a disk for a new storage `directory` that is not mounted. That disk
+/// would later hide the chunks.
+pub(super) fn check_mounted_disk(directory: &Path) -> Result<(), PeerError> {
+    let read_table = |path| read_file_if_present(Path::new(path));
+    let tables = read_table("/etc/fstab")?.zip(read_table("/proc/self/mounts")?);
+    match tables
+        .and_then(|(configured, mounted)| find_absent_mount(directory, &configured, &mounted))
+    {
+        None => Ok(()),
+        Some(mount_point) => Err(PeerError::InvalidSetting(format!(
+            "cannot use storage directory {directory:?}: /etc/fstab lists a disk at {mount_point:?}, which is not mounted"
+        ))),
+    }
+}
+
 /// The storage directories that the peer has used.
 pub(super) struct KnownDirectories<'a> {
     data_directory: &'a Path,
@@ -157,5 +192,30 @@ pub(super) fn record_storage_directories(data_directory: &Path, directories: &[P
         && let Err(error) = write_file_atomically(&path, &record)
     {
         tracing::warn!(%error, "cannot record the storage directories");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn configured_mount_point_of_a_directory_is_absent_until_it_is_mounted() {
+        let directory = tempfile::tempdir().unwrap();
+        let mount_point = directory.path().canonicalize().unwrap().join("disk 1");
+        std::fs::create_dir(&mount_point).unwrap();
+        let escaped = mount_point.to_str().unwrap().replace(' ', "\\040");
+        let table = format!(
+            "# {}\n\nroot / ext4\nUUID=1\t{escaped}/ xfs nofail\n",
+            directory.path().display()
+        );
+        let find_mount = |path: &Path, mounted: &str| {
+            find_absent_mount(path, table.as_bytes(), mounted.as_bytes())
+        };
+        for path in [mount_point.clone(), mount_point.join("heronfs")] {
+            assert_eq!(find_mount(&path, ""), Some(mount_point.clone()));
+            assert_eq!(find_mount(&path, &format!("/dev/sdb {escaped} xfs rw 0 0")), None);
+        }
+        assert_eq!(find_mount(&directory.path().join("disk 12"), ""), None);
     }
 }

@@ -8,7 +8,9 @@ use heronfs_store::{Store, StoreError, StoreOptions, create_private_directory};
 
 use super::PeerError;
 use super::cluster_file::{adopt_cluster_id, check_stored_cluster_id};
-use super::directory_owner::{KnownDirectories, check_owner, record_storage_directories};
+use super::directory_owner::{
+    KnownDirectories, check_mounted_disk, check_owner, record_storage_directories,
+};
 use crate::PeerConfig;
 
 /// The default reserve is a twentieth of the file system, and at most this.
@@ -108,6 +110,9 @@ impl Stores {
                 result => result?,
             }
             if is_required {
+                if index > 0 {
+                    check_mounted_disk(directory)?;
+                }
                 create_private_directory(directory)?;
             } else if let Err(cause) = known_directories.check_disk(directory) {
                 failures.push(cause);
