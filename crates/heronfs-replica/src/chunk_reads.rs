@@ -16,6 +16,8 @@ pub(crate) enum ReadPurpose {
     Drop(u64),
     /// The comparison with these hashes, which are all that the index has for these chunks.
     Comparison(SegmentHashes, ChunkBitmap),
+    /// The re-hash of a chunk that has fallen to the minimum count.
+    Erosion,
 }
 
 #[derive(Debug, Default)]
@@ -73,6 +75,7 @@ impl ReplicaControl {
                 let verified = result.intact & read.chunks_to_verify;
                 self.send_witness_reply(view, contact, request, verified, &result.hashes);
             }
+            ReadPurpose::Erosion => self.finish_erosion_read(now, read.segment_id),
             ReadPurpose::Drop(nonce) => self.set_marked_hashes(now, nonce, result.hashes),
             ReadPurpose::Comparison(expected, live) => {
                 self.reads.comparison_count -= 1;

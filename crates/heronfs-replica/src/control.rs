@@ -16,6 +16,7 @@ use crate::backoff::Deadline;
 use crate::chunk_reads::ChunkReads;
 use crate::drop::Drops;
 use crate::epochs::{KnownEpochs, build_probe_id};
+use crate::erosion::Erosion;
 use crate::eviction::Eviction;
 use crate::gossip::{Publisher, Subscriber, get_local_keys};
 use crate::guest::Guest;
@@ -66,6 +67,7 @@ pub struct ReplicaControl {
     pub(crate) pulls: Pulls,
     pub(crate) drops: Drops,
     pub(crate) eviction: Eviction,
+    pub(crate) erosion: Erosion,
     pub(crate) guest: Guest,
     pub(crate) tier_moves: TierMoves,
     pub(crate) absences: Absences,
@@ -131,6 +133,7 @@ impl ReplicaControl {
             pulls: Pulls::default(),
             drops: Drops::default(),
             eviction: Eviction::default(),
+            erosion: Erosion::default(),
             guest: Guest::default(),
             reclaim: Reclaim::new(now),
             checks: IndexChecks::default(),
@@ -260,6 +263,9 @@ impl ReplicaControl {
         if self.eviction.deadline.take_if_due(now) {
             self.evict_copies(now, view);
         }
+        if self.erosion.deadline.take_if_due(now) {
+            self.verify_eroded_chunk(now, view);
+        }
         self.start_guest_round(now);
         if self.absences.deadline.take_if_due(now) {
             self.absences.review_absences(now, self.get_unix_seconds(now), view, &mut self.outbox);
@@ -298,6 +304,7 @@ impl ReplicaControl {
             self.checks.poll_timeout().filter(|_| self.view_deadline.0.is_none()),
             self.drops.poll_timeout(),
             self.eviction.deadline.0,
+            self.erosion.deadline.0,
             self.guest.poll_timeout(),
             self.absences.deadline.0,
             self.tier_moves.deadline.0,

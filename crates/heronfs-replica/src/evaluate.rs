@@ -109,6 +109,7 @@ impl ReplicaControl {
         let drop_plans = plan_drops(&context, schedule);
         count_blocked_repairs(&context, schedule);
         let surplus_since = get_surplus_start(&context);
+        let eroded = segment.held & context.census.select_below(MIN_COPIES + 1);
 
         for guest in fill_plan.filled_guests {
             self.outbox.send(guest, ReplicaBody::Filled(segment.id));
@@ -122,6 +123,7 @@ impl ReplicaControl {
         if self.set_fill_state(index, fill_plan.state) {
             self.table.mark_dirty(index);
         }
+        self.record_erosion(now, index, eroded);
         self.apply_drop_plans(now, view, index, drop_plans);
         pull_plan
     }

@@ -15,6 +15,7 @@ mod control;
 mod counts;
 mod drop;
 mod epochs;
+mod erosion;
 mod evaluate;
 mod eviction;
 mod gossip;

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::backoff::{Backoff, Deadline};
 use crate::chunk_deadlines::ChunkDeadlines;
+use crate::erosion::ErosionState;
 use crate::gossip::LinkIndex;
 use crate::pull::PullState;
 use crate::summary::SegmentHistogram;
@@ -30,6 +31,7 @@ pub(crate) struct Segment {
     /// They are limited, so moves end even if receivers fail or views differ.
     pub moved_from_tier: Option<AvailabilityTier>,
     pub move_count: u8,
+    pub erosion: ErosionState,
     /// This segment's share of the totals in a status report.
     pub histogram: SegmentHistogram,
     /// The time of the next evaluation.
@@ -120,6 +122,7 @@ impl Segment {
             is_published: false,
             moved_from_tier: None,
             move_count: 0,
+            erosion: ErosionState::default(),
             histogram: SegmentHistogram::default(),
             deadline: Deadline::default(),
             activity: None,

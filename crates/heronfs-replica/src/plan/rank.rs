@@ -312,7 +312,8 @@ fn compute_position_weight(position: usize) -> f64 {
 }
 
 /// Returns the peers that can store a new segment at `key`, best first. `members` are nearest first,
-/// alternating between the sides, and each has a flag that is true if it is not suspected.
+/// alternating between the sides, and each has a flag that is true if it is not suspected. A suspected
+/// peer comes last, unless the segment needs it for its copies on the best tier.
 pub fn rank_for_placement<'a>(
     key: RingKey,
     chunk_size: ChunkSize,
@@ -320,7 +321,14 @@ pub fn rank_for_placement<'a>(
 ) -> impl Iterator<Item = Contact> {
     let mut ranking = Ranking::new(key, RankPurpose::Upload, members.clone().map(|(peer, _)| peer));
     let segment_bytes = u64::from(CHUNKS_PER_SEGMENT) * chunk_size.bytes();
-    for (position, (peer, is_preferred)) in members.enumerate() {
+    let (best_tier, worst_tier) = ranking.tier_range;
+    let is_on_best_tier = |peer: &PeerInfo| peer.get_availability_tier() == best_tier;
+    let best_members =
+        members.clone().filter(|&(peer, is_responsive)| is_responsive && is_on_best_tier(peer));
+    let needs_suspects =
+        best_tier.is_worth_move_from(worst_tier) && best_members.count() < BEST_TIER_COPY_COUNT;
+    for (position, (peer, is_responsive)) in members.enumerate() {
+        let is_preferred = is_responsive || needs_suspects && is_on_best_tier(peer);
         if PeerClass::from(peer) < PeerClass::AboveOfferLimit {
             let weight = compute_position_weight(position);
             ranking.add_receiver(peer, segment_bytes, is_preferred, false, weight);

@@ -39,6 +39,8 @@ pub struct Peer {
     pub metadata: BTreeMap<SegmentId, Vec<u8>>,
     /// Chunks that fail verification.
     pub corrupt: BTreeSet<SegmentId>,
+    /// Chunks that a re-hash reports as lost, once.
+    pub damaged_chunks: BTreeSet<ChunkId>,
     /// Segments whose chunks have other hashes than the index lists.
     pub foreign: BTreeSet<SegmentId>,
     /// The epochs in the answers that it gets from the index.
@@ -83,6 +85,7 @@ pub struct Cluster {
     pub pull_check_count: usize,
     pub checked_blob_count: usize,
     pub drop_count: usize,
+    pub verified_chunk_count: usize,
     pub message_count: usize,
     /// The distinct successive copy counts of each chunk on the disks of running peers.
     pub histories: BTreeMap<ChunkId, Vec<usize>>,
@@ -105,6 +108,7 @@ impl Cluster {
                 disk: BTreeMap::new(),
                 metadata: BTreeMap::new(),
                 corrupt: BTreeSet::new(),
+                damaged_chunks: BTreeSet::new(),
                 foreign: BTreeSet::new(),
                 epochs: None,
                 hash_check_count: 0,
@@ -132,6 +136,7 @@ impl Cluster {
             pull_check_count: 0,
             checked_blob_count: 0,
             drop_count: 0,
+            verified_chunk_count: 0,
             message_count: 0,
             histories: BTreeMap::new(),
             events: BTreeMap::new(),
@@ -444,11 +449,19 @@ impl Cluster {
             }
             ReplicaOutput::ReadChunks(ChunkRead { id, segment_id, chunks, chunks_to_verify }) => {
                 let hash = Hash([peer.foreign.contains(&segment_id).into(); 32]);
-                ReplicaInput::ChunksRead(ChunkReadResult {
-                    id,
-                    hashes: segment_id.list_chunks(chunks).map(|id| (id, hash)).collect(),
-                    intact: if peer.corrupt.contains(&segment_id) { 0 } else { chunks_to_verify },
-                })
+                let mut intact =
+                    if peer.corrupt.contains(&segment_id) { 0 } else { chunks_to_verify };
+                self.verified_chunk_count += chunks_to_verify.count_ones() as usize;
+                let verified_ids = segment_id.list_chunks(chunks_to_verify);
+                for chunk_id in
+                    Vec::from_iter(verified_ids.filter(|id| peer.damaged_chunks.remove(id)))
+                {
+                    intact &= !chunk_id.bit();
+                    let event = Event::Input(ReplicaInput::ChunkLost(chunk_id));
+                    self.schedule(Duration::ZERO, index, event);
+                }
+                let hashes = segment_id.list_chunks(chunks).map(|id| (id, hash)).collect();
+                ReplicaInput::ChunksRead(ChunkReadResult { id, hashes, intact })
             }
             ReplicaOutput::CheckIndex(check) if !self.is_index_reachable => {
                 let input = ReplicaInput::IndexChecked(check, IndexAnswer::default());

@@ -170,3 +170,18 @@ fn placement_names_leaving_peers_only_if_it_would_look_like_a_full_swarm() {
     assert!(placement[..2].iter().all(|index| *index < 2), "{placement:?}");
     assert_eq!(placement.len(), 5);
 }
+
+#[test]
+fn always_on_peer_that_missed_a_probe_keeps_its_rank_only_if_its_tier_needs_it() {
+    for (always_on_count, expected) in [(2, true), (5, false)] {
+        let mut peers = Cluster::new(1, 20).peers;
+        for peer in &mut peers[..always_on_count] {
+            peer.info.availability_tier = Some(heronfs_proto::AvailabilityTier::ALWAYS_ON);
+        }
+        let members = peers.iter().enumerate().map(|(index, peer)| (&peer.info, index != 0));
+        let (key, chunk_size) =
+            (create_segment_id(1).ring_key(), heronfs_proto::ChunkSize::DEFAULT);
+        let mut targets = heronfs_replica::rank_for_placement(key, chunk_size, members).take(6);
+        assert_eq!(targets.any(|contact| contact == peers[0].info.contact), expected);
+    }
+}

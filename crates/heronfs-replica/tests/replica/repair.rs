@@ -44,16 +44,31 @@ fn segment_stays_available_when_its_last_three_holders_power_off_together() {
 }
 
 #[test]
-#[should_panic(expected = "the segment has no intact copy")]
 fn eroded_segment_with_a_corrupt_copy_survives_two_failures() {
     let (mut cluster, segment_id, holders) = start_with_segment(1, 30, 6);
     cluster.advance_time(seconds(5));
     cluster.stop_peers(holders[..3].to_vec());
-    cluster.peers[holders[3]].corrupt.insert(segment_id);
+    cluster.peers[holders[3]].damaged_chunks.extend(segment_id.list_chunks(CHUNKS));
     cluster.advance_time(seconds(24 * 3600));
     cluster.stop_peers(holders[4..].to_vec());
-    let mut survivors = cluster.list_holders(segment_id).into_iter();
-    assert!(survivors.any(|index| index != holders[3]), "the segment has no intact copy");
+    cluster.assert_copy_count(segment_id, 1);
+    let is_intact = cluster.peers[holders[3]].damaged_chunks.is_empty();
+    assert!(is_intact, "the segment has no intact copy");
+}
+
+#[test]
+fn copies_are_verified_once_after_they_fall_to_three_and_stay_there() {
+    for (initial_count, stopped_count, has_return, expected_count) in
+        [(6, 3, false, 3), (6, 3, true, 0), (6, 2, false, 0), (3, 0, false, 0)]
+    {
+        let (mut cluster, _, holders) = start_with_segment(1, 12, initial_count);
+        cluster.advance_time(seconds(5));
+        cluster.stop_peers(holders[..stopped_count].to_vec());
+        cluster.advance_time(seconds(600));
+        cluster.start_peers(has_return.then_some(holders[0]));
+        cluster.advance_time(seconds(3600));
+        assert_eq!(cluster.verified_chunk_count, expected_count * CHUNK_COUNT);
+    }
 }
 
 #[test]
