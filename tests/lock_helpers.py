@@ -7,6 +7,7 @@ import functools
 import mmap
 import os
 import select
+import socket
 import sqlite3
 import struct
 import subprocess
@@ -74,6 +75,16 @@ def create_writable_mapping(descriptor: int) -> None:
 
 def store_mapped_byte(descriptor: int, value: bytes) -> None:
     get_writable_mapping(descriptor)[:1] = value
+
+
+@functools.cache
+def get_socket_pair() -> tuple[socket.socket, socket.socket]:
+    return socket.socketpair()
+
+
+def send_descriptor(descriptor: int) -> None:
+    """Keep the file open in a socket's queue, without a descriptor."""
+    socket.send_fds(get_socket_pair()[0], [b"."], [descriptor])
 
 
 @functools.cache

@@ -57,7 +57,6 @@ def test_close_commits_no_truncation_while_a_late_child_has_a_duplicate(director
     assert directory.list_version_sizes("file") == [3, 3]
 
 
-@expect_failure(reason="without `/proc`, the `close` of a duplicate looks like the last one")
 def test_close_acknowledges_the_truncation_of_a_hidden_process(cluster, isolated_mount, prefix):
     cluster.run("put", "-", f"/data/{prefix}", input=b"old")
     with LockProcess() as process:
@@ -66,7 +65,19 @@ def test_close_acknowledges_the_truncation_of_a_hidden_process(cluster, isolated
             process.start_call("close", descriptor)
             is_early = process.has_result(3)
         assert process.receive_result() is None
-    check_equal(is_early, False)
+    assert not is_early
+
+
+@pytest.mark.parametrize("flags", [0, os.O_APPEND, os.O_TRUNC])
+def test_close_acknowledges_a_truncation_beside_another_writable_descriptor(directory, flags):
+    directory.write_remote("file", b"old")
+    with LockProcess() as process:
+        process.open_file(directory / "file", os.O_WRONLY | flags)
+        descriptor = process.open_file(directory / "file", os.O_WRONLY | os.O_TRUNC)
+        # This delays the release, which would commit the truncation too.
+        assert process.run_call("send_descriptor", descriptor) is None
+        assert process.run_call("close", descriptor) is None
+        assert directory.read_remote("file") == b""
 
 
 def test_close_in_a_child_commits_no_truncation_of_a_thread_that_has_ended(directory):
@@ -141,11 +152,11 @@ if sys.argv[2] == "orphan":
 os.close(descriptor)
 print("closed", flush=True)
 """
-hidden_orphan = expect_failure(reason="a hidden process counts only if it is a descendant")
 
 
 @needs_root
-@pytest.mark.parametrize("relation", ["child", pytest.param("orphan", marks=hidden_orphan)])
+@expect_failure(reason="the `close` may be the last one, and so must acknowledge the truncation")
+@pytest.mark.parametrize("relation", ["child", "orphan"])
 def test_close_commits_no_truncation_while_a_hidden_process_has_a_duplicate(
     cluster, directory, prefix, tmp_path, relation
 ):
@@ -158,6 +169,8 @@ def test_close_commits_no_truncation_while_a_hidden_process_has_a_duplicate(
             content = directory.read_remote("file")
             job.communicate(b"new")
     assert directory.read_remote("file") == b"new"
+    # The empty version is not retained, unless the search has found no hidden process.
+    assert directory.list_version_sizes("file") == ([3, 3] if relation == "child" else [3, 0, 3])
     check_equal(content, b"old")
 
 

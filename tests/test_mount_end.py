@@ -101,6 +101,26 @@ def test_lazy_unmount_commits_a_mapping_that_outlasts_its_descriptor(daemon, dir
     assert directory.read_remote("file") == b"Saved"
 
 
+@pytest.mark.parametrize("options", ["-u", "-uz"])
+def test_unmount_after_an_unmap_loses_no_store(daemon, directory, tmp_path, options):
+    """Before Linux 6.16, `munmap` returns while its writebacks are queued."""
+    length, stride = 2 * MIB, 2 * mmap.PAGESIZE
+    directory.write_remote("file", bytes(length))
+    argv = ["fusermount3", "-q", options, tmp_path / "mount"]
+    with ExitStack() as stack:
+        with open(directory / "file", "r+b") as file:
+            mapping = stack.enter_context(map_without_descriptor(file.fileno(), length))
+        if options == "-uz":
+            subprocess.run(argv, check=True)
+        for offset in range(0, length, stride):
+            mapping[offset] = b"x"
+    if options == "-u":
+        wait_until(lambda: subprocess.run(argv).returncode == 0, "the unmount")
+    daemon.wait(TIMEOUT_S)
+    contents = [directory.read_remote("file"), *map(Path.read_bytes, list_recovery_files(tmp_path))]
+    assert [it.count(b"x") for it in contents] in ([length // stride], [0, length // stride])
+
+
 @needs_root
 def test_lazy_unmount_commits_the_truncation_of_a_hidden_job(cluster, prefix, tmp_path):
     cluster.run("put", "-", f"/data/{prefix}", input=b"saved")

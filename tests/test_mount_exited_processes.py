@@ -1,6 +1,7 @@
 """No change is visible before the data of a process that has already exited."""
 
 import errno
+import json
 import os
 import socket
 import subprocess
@@ -52,6 +53,32 @@ def test_change_follows_the_stores_into_a_mapping_without_a_descriptor(directory
     run_producer(directory / "output")
     CHANGES[change](directory / "state")
     assert directory.read_remote("output").count(b"x") == OUTPUT_BYTES
+
+
+def test_markers_follow_the_stores_of_many_short_jobs(cluster, directory):
+    """Before Linux 6.16, the release of each job races with its marker."""
+    job_count = 50
+    source = f"""
+import ctypes, os, sys
+from mount_helpers import map_without_descriptor
+for index in range({job_count}):
+    if os.fork() == 0:
+        descriptor = os.open(f"{{sys.argv[1]}}/{{index}}", os.O_RDWR | os.O_CREAT)
+        os.ftruncate(descriptor, 65536)
+        with map_without_descriptor(descriptor, 65536) as mapping:
+            os.close(descriptor)
+            ctypes.memset(mapping, 1, 65536)
+            os._exit(0)
+    assert os.wait()[1] == 0
+    os.mkdir(f"{{sys.argv[1]}}/{{index}}.done")
+"""
+    argv = [sys.executable, "-c", source, directory.path]
+    subprocess.run(argv, cwd=os.path.dirname(__file__), check=True)
+    entries = map(
+        json.loads, cluster.run("ls", "--json", directory.remote_path).stdout.splitlines()
+    )
+    versions = {os.path.basename(entry["path"]): int(entry["version"]) for entry in entries}
+    assert [it for it in range(job_count) if versions[f"{it}.done"] < versions[str(it)]] == []
 
 
 def test_marker_fails_once_if_the_stores_of_its_job_are_refused(cluster, mount, prefix):

@@ -9,10 +9,9 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import TIMEOUT_S, pause_processes, start_cluster, wait_until
+from local_cluster import pause_processes, start_cluster, wait_until
 from lock_helpers import LockProcess
 from mount_helpers import create_directory, find_watchdog, wait_for_request
-from test_known_issues import check_equal, expect_failure
 
 # A call that is still running after this time has passed its lookups, unless the machine is busy.
 BLOCKED_DURATION_S = 0.5
@@ -184,11 +183,7 @@ def test_killed_removal_of_a_lock_file_does_not_wait_for_itself(killed_close):
     assert holder.run_call("set_lock", lock, "flock", "UN") is None
 
 
-STALLS = expect_failure(reason="only the timeout ends the truncation's first attempt")
-
-
-@pytest.mark.parametrize("timeout_s", [TIMEOUT_S, pytest.param(2, marks=STALLS)])
-def test_truncation_does_not_block_the_writeback_of_a_killed_unlock(killed_close, timeout_s):
+def test_truncation_does_not_block_the_writeback_of_a_killed_unlock(killed_close):
     volume, start_process, block_killed_close = killed_close
     holder, mapper, caller = (start_process() for _ in range(3))
     path = volume / "file"
@@ -199,7 +194,8 @@ def test_truncation_does_not_block_the_writeback_of_a_killed_unlock(killed_close
     with block_killed_close():
         kill_blocked_call(holder, "set_lock", lock, "flock", "UN")
         start_blocked_call(caller, "truncate", str(path), 2)
-    check_equal(caller.has_result(timeout_s), True)
+    # The mount's timeout of 10 s would end the wait too.
+    assert caller.has_result(8)
     assert caller.receive_result() is None
     assert path.read_bytes() == b"nl"
 

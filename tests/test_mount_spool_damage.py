@@ -1,14 +1,14 @@
 """After a fault of the cache disk, unsaved writes are neither deleted nor taken for intact."""
 
-import fcntl
 import os
-import struct
 import subprocess
 from collections.abc import Callable, Iterator
+from functools import partial
 from pathlib import Path
 
 import pytest
 
+from audit.draft_history import limit_loop_device
 from mount_helpers import MIB, list_spool_paths
 from test_mount_commit_queue import (  # noqa: F401
     Host,
@@ -22,7 +22,6 @@ from test_mount_failed_drafts import sync_path
 
 # ruff: noqa: F811
 
-LOOP_SET_STATUS64, LOOP_GET_STATUS64, LOOP_SIZE_LIMIT_OFFSET = 0x4C04, 0x4C05, 32
 BLOCK_BYTES = 16 << 10
 
 
@@ -42,15 +41,7 @@ def limit_disk(host) -> Iterator[Callable[[int], None]]:
     argv = ["mkfs.ext4", "-q", "-b", "4096", "-E", "packed_meta_blocks=1", image, "64m"]
     subprocess.run(argv, check=True, capture_output=True)
     subprocess.run(["mount", "-o", "loop", image, host.cache], check=True)
-    device = subprocess.check_output(["findmnt", "-no", "SOURCE", host.cache], text=True).strip()
-
-    def set_size_limit(limit_bytes: int) -> None:
-        with open(device, "r+b") as file:
-            status = bytearray(fcntl.ioctl(file, LOOP_GET_STATUS64, bytes(232)))
-            struct.pack_into("Q", status, LOOP_SIZE_LIMIT_OFFSET, limit_bytes)
-            fcntl.ioctl(file, LOOP_SET_STATUS64, bytes(status))
-
-    yield set_size_limit
+    yield partial(limit_loop_device, host.cache)
     subprocess.run(["umount", "--lazy", host.cache], check=True)
 
 

@@ -5,7 +5,7 @@ import os
 
 import pytest
 
-from lock_helpers import LockProcess
+from lock_helpers import LockProcess, run_local_call
 from mount_helpers import MIB, append_bytes, expect_errno
 
 TRUNCATE = os.O_WRONLY | os.O_CREAT | os.O_TRUNC
@@ -41,6 +41,20 @@ def test_replacement_erases_no_append_or_edit(log, directory, second_directory, 
         writer.write(b"local")
         change(second_directory / "log")
     assert b"remote" in directory.read_remote("log")
+
+
+@pytest.mark.parametrize("flags", [os.O_TRUNC, 0])
+def test_replacement_follows_only_a_whole_file_with_a_rewritten_header(
+    directory, second_directory, flags
+):
+    directory.write_remote("file", b"")
+    descriptor = os.open(directory / "file", TRUNCATE)
+    os.write(descriptor, b"last")
+    with open(os.open(second_directory / "file", os.O_WRONLY | flags), "wb", 0) as first:
+        first.write(bytes(10 * MIB))
+        os.pwrite(first.fileno(), b"header", 0)
+    assert run_local_call("close", descriptor) == (None if flags else "ESTALE")
+    assert directory.read_remote("file")[:6] == (b"last" if flags else b"header")
 
 
 def test_replacement_follows_that_of_another_host(log, directory, second_directory):

@@ -38,6 +38,11 @@ def test_two_mounts_lose_no_acknowledged_byte_under_faults(tmp_path):
 
 
 @requires_root
+def test_no_marker_or_sync_succeeds_beside_a_lost_draft(tmp_path):
+    run_module("audit", "drafts", tmp_path, "--program", BINARY, "--peers", 3, "--duration-s", 5)
+
+
+@requires_root
 def test_release_waits_for_the_close_of_a_killed_holder(tmp_path):
     options = ("--peers", 3, "--filter", "delayed_close_of_a_killed_holder")
     run_module("audit", "scenarios", tmp_path, "--program", BINARY, *options)

@@ -12,6 +12,7 @@ from audit.campus import start_campus
 from audit.campus_history import record_campus_history
 from audit.check import load_history, print_report
 from audit.cluster import start_cluster
+from audit.draft_history import print_draft_report, record_draft_history
 from audit.faults import generate_faults
 from audit.host_faults import generate_host_faults
 from audit.hosts import start_hosts
@@ -47,7 +48,17 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument(
         "command",
-        choices=["run", "check", "scenarios", "mounts", "locks", "hosts", "campus", "all"],
+        choices=[
+            "run",
+            "check",
+            "scenarios",
+            "mounts",
+            "drafts",
+            "locks",
+            "hosts",
+            "campus",
+            "all",
+        ],
     )
     parser.add_argument("directory", type=Path, help="a new directory, which is kept")
     parser.add_argument("--program", type=Path, default="../target/release/heronfs")
@@ -77,6 +88,10 @@ def main() -> int:
         with start_cluster(program, directory, options.peers, options.chunk_bytes) as cluster:
             record_mount_history(cluster, options.seed, options.duration_s)
         return print_totals(directory, "*.jsonl", print_mount_report(directory))
+    if options.command == "drafts":
+        with start_cluster(program, directory, options.peers, options.chunk_bytes) as cluster:
+            record_draft_history(cluster, options.seed, options.duration_s)
+        return print_totals(directory, "job-*.jsonl", print_draft_report(directory))
     if options.command == "locks":
         with start_cluster(program, directory, options.peers, options.chunk_bytes) as cluster:
             workload = LOCK_WORKLOADS[options.lock_workload]

@@ -55,6 +55,7 @@ CHECKERS = [
     Checker("edits", "run --peers 24 --bandwidth-limit 16MiB"),
     Checker("hosts", "hosts --peers 12 --chunk-bytes 4194304"),
     Checker("mounts", "mounts --peers 9"),
+    Checker("drafts", "drafts --peers 5"),
     Checker("locks", "locks --peers 9"),
     Checker("killed-holders", "locks --peers 5 --lock-workload killed-holders"),
 ]

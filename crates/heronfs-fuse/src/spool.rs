@@ -288,7 +288,7 @@ impl Spool {
             valid_ranges.remove(offset..offset + CHECKED_BLOCK_BYTES);
         }
         file.set_len(description.length)?;
-        let is_intact = valid_ranges == self.ranges;
+        let is_intact = valid_ranges == self.ranges && !description.extension.may_lack_stores;
         let is_complete = self.list_gaps(0..description.layout.base_length).is_empty();
         let ranges = match is_complete && is_intact {
             true => ValidRanges::All,

@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
+use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, open, statx};
 use rustix::io::retry_on_intr;
 
 use crate::mount_point::{read_device_number, search_mount_point};
@@ -18,7 +19,7 @@ use crate::mount_point::{read_device_number, search_mount_point};
 /// The kernel destroys the superblock just after it has ended the session.
 const UNMOUNT_TIMEOUT: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 
-/// None of its calls sends a request to the mount, or keeps it busy.
+/// None of its calls sends a request to the mount. Only [`Self::open_mount_point`] keeps it busy.
 pub(crate) struct UnmountWatch {
     /// The last path that has led to the mount.
     mount_point: Mutex<PathBuf>,
@@ -55,6 +56,16 @@ impl UnmountWatch {
             return Some(known_path);
         }
         search_mount_point(self.device_number?).inspect(|it| self.mount_point.lock().clone_from(it))
+    }
+
+    /// Returns a descriptor that keeps the mount busy, unless no path leads to it.
+    pub(crate) fn open_mount_point(&self) -> Option<OwnedFd> {
+        let flags = OFlags::PATH | OFlags::CLOEXEC;
+        let descriptor = open(self.find_mount_point()?, flags, Mode::empty()).ok()?;
+        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+        let attributes = statx(&descriptor, "", flags, StatxFlags::empty()).ok()?;
+        let device_number = (attributes.stx_dev_major, attributes.stx_dev_minor);
+        (Some(device_number) == self.device_number).then_some(descriptor)
     }
 
     /// Records whether the mount is detached and still connected.

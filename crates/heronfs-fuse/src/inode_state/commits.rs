@@ -19,6 +19,10 @@ pub(crate) enum CommitTrigger<'a> {
         process_id: Option<u32>,
         may_have_duplicate: bool,
     },
+    /// A `close` of `handle_id` that may be its last one. It commits a draft without writes.
+    PossiblyLastClose {
+        handle_id: u64,
+    },
     /// The release of a handle that could write.
     Release,
     Rename,
@@ -75,7 +79,10 @@ impl InodeState {
                         .is_some_and(|it| it.thread_id == caller.thread_id)
             }
             CommitTrigger::Close { handle_id, may_have_duplicate, .. } => {
-                !may_have_duplicate && self.find_only_opener(handle_id).is_some()
+                !may_have_duplicate && self.find_bare_opener(handle_id).is_some()
+            }
+            CommitTrigger::PossiblyLastClose { handle_id } => {
+                self.find_bare_opener(handle_id).is_some()
             }
             // No `close` of a remaining handle is certain to commit these changes.
             CommitTrigger::Release => {
@@ -110,19 +117,21 @@ impl InodeState {
         match trigger {
             // The kernel names no process for a store, so even a child's `exec` commits those of a mapping.
             CommitTrigger::Close { handle_id, caller, process_id, .. }
-                if self.find_only_opener(handle_id).is_none()
+                if self.find_bare_opener(handle_id).is_none()
                     && !self.writers.contains(caller, process_id) =>
             {
                 CommitCause::Implicit
             }
-            CommitTrigger::Lookup(_) | CommitTrigger::LaterChange => CommitCause::Implicit,
+            CommitTrigger::Lookup(_)
+            | CommitTrigger::LaterChange
+            | CommitTrigger::PossiblyLastClose { .. } => CommitCause::Implicit,
             _ => CommitCause::Requested,
         }
     }
 
-    /// Returns the opener of `handle_id` if the draft consists only of its creation or truncation.
-    pub(crate) fn find_only_opener(&self, handle_id: u64) -> Option<Opener> {
-        let draft = self.linked_draft().filter(|it| !it.has_writes() && it.openers.len() == 1)?;
+    /// Returns the opener of `handle_id` if the draft consists only of creations and truncations, and has its own.
+    pub(crate) fn find_bare_opener(&self, handle_id: u64) -> Option<Opener> {
+        let draft = self.linked_draft().filter(|it| !it.has_writes())?;
         draft.openers.get(&handle_id).copied()
     }
 
@@ -162,6 +171,7 @@ impl InodeState {
         unused_id: OpenFileId,
     ) -> Option<Draft> {
         let (is_implicit, draft) = (cause == CommitCause::Implicit, self.linked_draft().cloned());
+        self.draft.iter_mut().for_each(|it| it.is_committing = draft.is_some());
         let last_id = self.implicit_commit_id.take_if(|_| !is_implicit || draft.is_some());
         let id = last_id.or(is_implicit.then_some(unused_id));
         let open_file = id.map(|open_file_id| OpenFileCommit { open_file_id, is_implicit });

@@ -60,6 +60,10 @@ pub(crate) struct Draft {
     pub released_writers: Option<BTreeSet<WriterProcess>>,
     /// A write was refused because the mount is stopping, so it is never committed.
     pub lacks_write: bool,
+    /// The kernel may have dropped writebacks, so its recovery file is not complete.
+    pub may_lack_stores: bool,
+    /// Its commit has started.
+    pub is_committing: bool,
     /// Set for its commit, if that or the last one is implicit.
     pub open_file: Option<OpenFileCommit>,
     /// Keeps an S3 object from replacing the directory of a new file.

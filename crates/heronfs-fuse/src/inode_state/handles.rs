@@ -11,7 +11,7 @@ use rustix::fs::OFlags;
 use super::{Caller, DraftKind, InodeState, Link, Output, Readership};
 use crate::errno::Result;
 use crate::lock_table::Lock;
-use crate::processes::{Opener, ThreadProgress, WriterProcess};
+use crate::processes::{HandleFilter, Opener, ThreadProgress, WriterProcess};
 
 /// SQLite locks only these bytes of a database.
 const SQLITE_LOCK_BYTES: Range<u64> = 0x4000_0000..0x4000_0200;
@@ -335,6 +335,14 @@ impl InodeState {
 
     pub(super) fn record_usage(&mut self, handle_id: u64, usage: Usage) {
         self.handles.entry(handle_id).and_modify(|handle| handle.usage = handle.usage.max(usage));
+    }
+
+    pub(crate) fn build_handle_filter(&self, handle_id: u64) -> HandleFilter {
+        let get_flags = |handle: &Handle| handle.flags & (OFlags::ACCMODE | OFlags::APPEND);
+        let flags = self.handles.get(&handle_id).map(get_flags);
+        let others =
+            self.iter_handles().filter(|&(id, it)| id != handle_id && Some(get_flags(it)) == flags);
+        HandleFilter { flags, other_opener_ids: others.map(|(_, it)| it.process_id).collect() }
     }
 
     pub(crate) fn has_readers(&self) -> bool {

@@ -6,7 +6,7 @@ use heronfs_client::{Entry, VersionId};
 use heronfs_proto::BootTime;
 use heronfs_proto::index::UnixTime;
 
-use super::InodeState;
+use super::{Handle, InodeState};
 
 pub(super) struct Times {
     /// The time of the present step.
@@ -81,26 +81,45 @@ impl InodeState {
         times.is_seen_by_writer = false;
     }
 
-    /// Serves `chmod` and `utimes`, and returns whether the index must store them. A draft takes them into its
-    /// commit, so `cp -p` and `tar` make one version.
+    /// Returns whether the draft takes a mode from the process `process_id` into its commit, so that `cp -p`
+    /// and `tar` make one version. It must be that process's own new content.
+    pub(crate) fn defers_mode(&self, process_id: Option<u32>) -> bool {
+        let is_own = |handle: &Handle| handle.is_writer() && Some(handle.process_id) == process_id;
+        self.draft.is_some()
+            && (self.creation.is_some()
+                || self.is_unlinked()
+                || (self.is_local() && self.handles.values().any(is_own)))
+    }
+
+    /// Serves `chmod` and `utimes` by the process `process_id`, and returns the mode and the time that the
+    /// index must store now. The time of a draft describes its content, and so waits for its commit.
     pub(crate) fn change_attributes(
         &mut self,
         mode: Option<u32>,
         modified: Option<UnixTime>,
-    ) -> bool {
+        process_id: Option<u32>,
+    ) -> (Option<u32>, Option<UnixTime>) {
         self.advance_change_time();
         self.times.local_time.take_if(|_| modified.is_some());
+        let defers_mode = self.defers_mode(process_id);
         if let Some(draft) = &mut self.draft {
-            (draft.mode, draft.modified) =
-                (mode.or(draft.mode), modified.unwrap_or(draft.modified));
+            draft.mode = mode.filter(|_| defers_mode).or(draft.mode);
+            draft.modified = modified.unwrap_or(draft.modified);
             draft.is_time_set |= modified.is_some();
+            (mode.filter(|_| !defers_mode), None)
         } else if self.is_unlinked() || self.creation.is_some() {
             self.entry.mode = mode.unwrap_or(self.entry.mode);
             self.entry.modified = modified.unwrap_or(self.entry.modified);
+            (None, None)
         } else {
-            return true;
+            (mode, modified)
         }
-        false
+    }
+
+    /// Follows a `chmod` that the index has stored. The draft's commit must not undo it.
+    pub(crate) fn record_stored_mode(&mut self, mode: u32) {
+        self.entry.mode = mode;
+        self.draft.iter_mut().for_each(|draft| draft.mode = None);
     }
 
     pub(crate) fn find_remote_commit(&self, version: VersionId) -> Option<RemoteCommit> {

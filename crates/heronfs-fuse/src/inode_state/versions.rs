@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use fuser::Errno;
-use heronfs_client::{Entry, File, VersionId};
+use heronfs_client::{Entry, EntryKind, File, VersionId};
 use heronfs_proto::BootTime;
 
 use super::handles::LockUse;
@@ -27,7 +27,13 @@ pub(crate) enum Following {
 /// That of another whole file loses to the last commit, but an append or an edit must not be erased.
 pub(crate) fn can_replace(known: &Entry, current: &Entry) -> bool {
     let is_appended = known.size > 0 && current.extends(known);
-    let is_whole_file = !current.is_edit && (current.blake3.is_some() || current.etag.is_some());
+    // An upload whose header was rewritten has no hash. Only a version of feature level 3 has an author,
+    // and there `is_edit` shows the edits.
+    let is_patched_upload = current.author.is_some()
+        && current.blobs.len() == 1
+        && matches!(current.kind, EntryKind::SplicedFile { .. });
+    let is_whole_file = !current.is_edit
+        && (current.blake3.is_some() || current.etag.is_some() || is_patched_upload);
     match is_appended {
         true => current.size == known.size,
         false => is_whole_file || current.size == 0 || !current.is_file(),

@@ -280,6 +280,11 @@ impl InodeState {
         self.draft.iter_mut().for_each(|draft| draft.lacks_write = true);
     }
 
+    /// Follows an unmount that may have aborted writebacks.
+    pub(crate) fn record_lost_writebacks(&mut self) {
+        self.draft.iter_mut().for_each(|draft| draft.may_lack_stores = true);
+    }
+
     /// Follows a check that has found room for `byte_count` spooled bytes in the volume's quota.
     pub(crate) fn admit_bytes(&mut self, byte_count: u64) {
         self.draft.iter_mut().for_each(|draft| draft.admitted_bytes = byte_count);

@@ -168,11 +168,16 @@ impl FileSystem {
         });
         let mode = changes.mode.map(|mode| u32::from(mode.bits()) & 0o7777);
         if mode.is_some() || modified.is_some() {
-            // A draft takes them into its commit, and a truncation suspends writeback.
-            if changes.size.is_none() && inode.lock_state().draft().is_none() {
+            let process_id = self.processes.find_process_id(thread_id);
+            let is_deferred = {
+                let state = inode.lock_state();
+                state.draft().is_some() && (mode.is_none() || state.defers_mode(process_id))
+            };
+            // A truncation suspends writeback.
+            if changes.size.is_none() && !is_deferred {
                 self.wait_for_earlier_data(inode_number, thread_id).await?;
             }
-            match self.store_attributes(&inode, mode, modified).await {
+            match self.store_attributes(&inode, mode, modified, process_id).await {
                 // The node had the name during this call, so the change has preceded its removal.
                 Err(Errno::ESTALE) if is_validated => {}
                 result => result?,
@@ -189,16 +194,19 @@ impl FileSystem {
         inode: &Arc<Inode>,
         mode: Option<u32>,
         modified: Option<UnixTime>,
+        process_id: Option<u32>,
     ) -> Result<()> {
         let mut locked = inode.lock_content().await;
-        if !locked.lock_state().change_attributes(mode, modified) {
+        let (mode, modified) = locked.lock_state().change_attributes(mode, modified, process_id);
+        if mode.is_none() && modified.is_none() {
             return Ok(());
         }
         let (path, attributes) = (inode.get_path(), Attributes { mode, modified, metadata: None });
         let requested_at = BootTime::now();
         let result = self.client.set_attributes(&path, Condition::Always, attributes).await;
-        self.follow_version(&mut locked, &result.map_err(translate_node_error)?, requested_at)
-            .await;
+        let entry = result.map_err(translate_node_error)?;
+        mode.inspect(|&mode| locked.lock_state().record_stored_mode(mode));
+        self.follow_version(&mut locked, &entry, requested_at).await;
         Ok(())
     }
 

@@ -8,8 +8,9 @@ use heronfs_client::Error;
 use super::{Descriptor, FileSystem};
 use crate::errno::{Result, translate_error};
 use crate::inode::Inode;
-use crate::inode_state::{Caller, CommitCause, CommitTrigger};
+use crate::inode_state::{Caller, CommitCause, CommitTrigger, Handle};
 use crate::lock_table::LockOwnerId;
+use crate::processes::Opener;
 
 pub(super) fn build_stop_error() -> Error {
     Error::Unavailable("the mount was stopped".to_owned())
@@ -31,6 +32,7 @@ impl FileSystem {
         let result =
             self.write_back_during_flush(&inode, handle_id, caller.thread_id, release).await;
         self.record_flush(&inode, handle_id);
+        self.update_pin_at_close(handle_id, thread_id);
         self.assign_close_error(&inode, handle_id, caller, process_id);
         result?;
         if inode.lock_state().draft().is_some() {
@@ -55,8 +57,8 @@ impl FileSystem {
         };
         let mut writers = Vec::from_iter(handle.writer);
         drop(state);
-        let is_ignored =
-            is_reported == Some(false) || self.processes.may_be_exiting(caller.thread_id);
+        let is_ignored = is_reported == Some(false)
+            || self.processes.is_exiting(caller.thread_id) != Some(false);
         if is_ignored {
             writers.extend(process_id.and_then(|id| self.processes.describe_writer(id)));
             self.record_unreported_failure(inode, &writers);
@@ -73,20 +75,17 @@ impl FileSystem {
         caller: Caller,
         process_id: Option<u32>,
     ) -> Result<()> {
-        let (opener, is_new) = {
-            let state = inode.lock_state();
-            (state.find_only_opener(handle_id), state.creation().is_some())
+        // A redirection closes a duplicate before its job writes, which must not publish an empty file.
+        // But the last `close` is an acknowledgement, so in doubt that file is committed.
+        let opener = inode.lock_state().find_bare_opener(handle_id);
+        let has_duplicate = match opener {
+            Some(opener) => Box::pin(self.search_duplicate(inode, handle_id, opener, caller)).await,
+            None => Some(true),
         };
-        // A redirection closes a duplicate before its job writes. In doubt, an empty file is
-        // committed only if it replaces nothing.
-        let may_have_duplicate = match opener {
-            Some(opener) => self
-                .processes
-                .has_duplicate(opener, caller.thread_id, inode.number)
-                .await
-                .unwrap_or(!is_new),
-            None => true,
-        };
+        if has_duplicate.is_none() {
+            self.commit_on(inode, CommitTrigger::PossiblyLastClose { handle_id }).await?;
+        }
+        let may_have_duplicate = has_duplicate != Some(false);
         let trigger = CommitTrigger::Close { handle_id, caller, process_id, may_have_duplicate };
         let cause = inode.lock_state().get_commit_cause(trigger);
         let result = self.commit_on(inode, trigger).await;
@@ -94,6 +93,22 @@ impl FileSystem {
             inode.lock_state().retain_version();
         }
         result
+    }
+
+    /// Returns whether a descriptor of `handle_id` remains after the `close` by `caller`, if that is certain.
+    async fn search_duplicate(
+        &self,
+        inode: &Inode,
+        handle_id: u64,
+        opener: Opener,
+        caller: Caller,
+    ) -> Option<bool> {
+        if !inode.lock_state().build_handle_filter(handle_id).other_opener_ids.is_empty() {
+            // The other handle may only await its release.
+            self.session_threads.wait_for_earlier_requests().await;
+        }
+        let filter = inode.lock_state().build_handle_filter(handle_id);
+        self.processes.has_duplicate(opener, caller.thread_id, inode.number, filter).await
     }
 
     /// Serves `fsync`, which commits the writes through every descriptor of the file.
@@ -163,12 +178,16 @@ impl FileSystem {
     ) -> Result<()> {
         let (inode, _commit_token) = (self.get_inode(inode_number)?, self.commits.token());
         self.release_handle_locks(&inode, handle_id);
+        let _registration = self.register_release(&inode, handle_id);
         let handle = inode.lock_state().release_handle(handle_id);
+        if handle.as_ref().is_some_and(Handle::can_modify_pages) {
+            self.unpin_mount(handle_id);
+        }
         if let Some(handle) = handle.filter(|handle| handle.is_writer()) {
             if handle.has_unreported_error() {
                 self.record_unreported_failure(&inode, handle.writer.as_slice());
             }
-            let _registration = self.register_release(&inode, handle_id);
+            self.remove_flushed_handle(handle_id);
             let result = self.commit_on(&inode, CommitTrigger::Release).await;
             inode.lock_state().retain_version();
             result?;
@@ -204,7 +223,11 @@ impl FileSystem {
         for inode in inodes {
             let mut locked = inode.lock_content().await;
             let awaits_close = locked.lock_state().linked_draft().map(|draft| draft.awaits_close);
-            if are_files_closed && awaits_close == Some(false) {
+            if self.may_have_lost_stores(&inode) {
+                locked.lock_state().record_lost_writebacks();
+                let reason = "the mount has ended before the last writeback of a mapping";
+                self.fail_draft(&mut locked, Error::Unavailable(reason.to_owned())).await;
+            } else if are_files_closed && awaits_close == Some(false) {
                 locked.lock_state().finish_append_call_if(|_| true);
                 let _ = self.commit_draft(&mut locked, CommitCause::Requested).await;
             } else if awaits_close.is_some() {

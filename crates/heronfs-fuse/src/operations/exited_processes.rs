@@ -7,6 +7,7 @@
 use std::collections::HashMap;
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use fuser::Errno;
 use heronfs_proto::BootTime;
@@ -20,6 +21,9 @@ use crate::inode::Inode;
 use crate::inode_state::{CommitTrigger, Handle};
 use crate::interruption::wait_unless_killed;
 use crate::running_operations::RunningOperations;
+
+/// A truncation takes a writeback of its file that lasts this long for one that it suspends.
+const WRITEBACK_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(super) struct UnawaitedCommits {
@@ -62,14 +66,20 @@ impl FileSystem {
         handle_ids.into_iter().for_each(|handle_id| self.record_flush(inode, handle_id));
     }
 
-    /// Follows the removal of `handle_id` from `inode`, before the first wait of its release. Later
-    /// changes wait until the result is dropped.
+    /// Precedes the removal of a handle from `inode`, so that a concurrent change finds either the handle
+    /// or its release. Later changes wait until the result is dropped.
     pub(super) fn register_release(&self, inode: &Inode, handle_id: u64) -> Option<DropGuard> {
-        let UnawaitedCommits { flushed_handles, releases, .. } = &self.unawaited_commits;
-        let has_draft = inode.lock_state().draft().is_some();
-        let registration = has_draft.then(|| releases.register_operation(()));
-        flushed_handles.lock().remove(&handle_id);
-        registration
+        let is_awaited = {
+            let state = inode.lock_state();
+            let handle = state.find_handle(handle_id).filter(|handle| handle.is_writer());
+            handle.is_some_and(|handle| state.draft().is_some() || handle.has_unreported_error())
+        };
+        is_awaited.then(|| self.unawaited_commits.releases.register_operation(()))
+    }
+
+    /// Follows the removal of `handle_id` from its inode.
+    pub(super) fn remove_flushed_handle(&self, handle_id: u64) {
+        self.unawaited_commits.flushed_handles.lock().remove(&handle_id);
     }
 
     /// Makes later changes wait until the result is dropped.
@@ -98,11 +108,17 @@ impl FileSystem {
         inode: &Inode,
     ) -> Result<()> {
         let mut wait = pin!(self.wait_for_exited_processes_in_write(inode));
+        let (mut writeback_id, deadline) = (None, BootTime::now() + self.client.timeout());
         loop {
-            match tokio::time::timeout(self.client.timeout(), &mut wait).await {
-                Ok(result) => return result,
-                Err(_) if inode.lock_state().may_have_dirty_pages() => return Err(Errno::ESTALE),
-                Err(_) => {}
+            if let Ok(result) = tokio::time::timeout(WRITEBACK_POLL_INTERVAL, &mut wait).await {
+                return result;
+            }
+            let last_id = std::mem::replace(&mut writeback_id, self.find_running_writeback(inode));
+            // A writeback by invalidation has no ID.
+            let is_blocked =
+                (last_id.is_some() && last_id == writeback_id) || BootTime::now() > deadline;
+            if is_blocked && inode.lock_state().may_have_dirty_pages() {
+                return Err(Errno::ESTALE);
             }
         }
     }

@@ -12,6 +12,7 @@ mod hidden_drafts;
 mod kernel_probe;
 mod locks;
 mod lookup;
+mod mapping_pins;
 mod moved_directories;
 mod namespace;
 mod open;
@@ -72,6 +73,7 @@ pub(crate) struct FileSystem {
     queue: CommitQueue,
     queue_tasks: queueing::QueueTasks,
     checkpoints: checkpoints::Checkpoints,
+    mapping_pins: mapping_pins::MappingPins,
     unawaited_commits: exited_processes::UnawaitedCommits,
     unreported_failures: unreported_failures::UnreportedFailures,
     pub watchdog: Watchdog,
@@ -129,6 +131,7 @@ impl FileSystem {
             queue: CommitQueue::new(client.clone(), spool_directory.clone()),
             queue_tasks: Default::default(),
             checkpoints: Default::default(),
+            mapping_pins: Default::default(),
             unawaited_commits: Default::default(),
             unreported_failures: Default::default(),
             client,

@@ -185,6 +185,7 @@ impl FileSystem {
             handle.writer = self.processes.describe_writer(process_id);
         }
         if handle.can_modify_pages() {
+            self.pin_mount(handle_id);
             let describe_opener = || self.processes.describe_opener(thread_id, process_id);
             handle.mapping_opener = Some(opener.map_or_else(describe_opener, |(opener, _)| opener));
         }

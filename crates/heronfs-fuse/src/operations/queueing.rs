@@ -129,6 +129,7 @@ impl FileSystem {
                 name_path: self.find_name_path(inode),
                 boot_id: Some(self.spool_directory.boot_id),
                 writers,
+                may_lack_stores: draft.may_lack_stores,
                 ..Default::default()
             },
         }

@@ -126,6 +126,13 @@ impl FileSystem {
         is_success
     }
 
+    /// Returns the ID of a call of the watchdog on `inode` that has not ended.
+    pub(super) fn find_running_writeback(&self, inode: &Inode) -> Option<u64> {
+        let writebacks = self.writebacks.lock();
+        let running = writebacks.running.iter().filter(|(_, it)| it.inode.number == inode.number);
+        running.map(|(&id, _)| id).min()
+    }
+
     /// Waits for the writebacks of `inode` that the daemon has read.
     pub(super) async fn wait_for_writebacks(&self, inode: &Inode) {
         self.session_threads.wait_for_earlier_requests().await;

@@ -30,6 +30,16 @@ pub(crate) struct Opener {
     last_process_id: Option<u32>,
 }
 
+/// Tells the descriptors of one handle from those of the file's other handles.
+#[derive(Default)]
+pub(crate) struct HandleFilter {
+    /// The access mode and `O_APPEND`, which `/proc` shows.
+    pub flags: Option<OFlags>,
+    /// The processes that have opened other handles with these flags. A descriptor of one of them, or of
+    /// a descendant, can belong to either handle.
+    pub other_opener_ids: Vec<u32>,
+}
+
 /// Returns the inode number of the target of `link`, without a request to its file system.
 fn read_inode_number(link: PathBuf) -> Option<u64> {
     let flags = AtFlags::STATX_DONT_SYNC | AtFlags::NO_AUTOMOUNT;
@@ -77,7 +87,7 @@ impl ProcessTable {
 
     /// Returns whether the process of `opener` or a younger one has a writable descriptor of `inode_number`.
     pub(crate) async fn has_descriptor(self, opener: Opener, inode_number: u64) -> Option<bool> {
-        self.has_duplicate(opener, opener.process_id, inode_number).await
+        self.has_duplicate(opener, opener.process_id, inode_number, HandleFilter::default()).await
     }
 
     /// Returns whether a writable descriptor of `inode_number` remains after a `close` by `closer_id`.
@@ -86,10 +96,15 @@ impl ProcessTable {
         opener: Opener,
         closer_id: u32,
         inode_number: u64,
+        filter: HandleFilter,
     ) -> Option<bool> {
         let read_count = Arc::<AtomicU64>::default();
-        let search =
-            DescriptorSearch { processes: self, inode_number, read_count: read_count.clone() };
+        let search = DescriptorSearch {
+            processes: self,
+            inode_number,
+            filter,
+            read_count: read_count.clone(),
+        };
         let mut task = spawn_blocking(move || search.search_processes(opener, closer_id));
         loop {
             let previous_count = read_count.load(Relaxed);
@@ -110,13 +125,21 @@ fn is_allocated_between(id: u32, first: u32, last: u32) -> bool {
 struct DescriptorSearch {
     processes: ProcessTable,
     inode_number: u64,
+    filter: HandleFilter,
     read_count: Arc<AtomicU64>,
 }
 
 impl DescriptorSearch {
     fn search_processes(&self, opener: Opener, closer_id: u32) -> Option<bool> {
-        if self.search_process(closer_id)?
-            || (opener.thread_id != closer_id && self.search_process(opener.process_id)?)
+        let mut is_ambiguous = false;
+        let mut search_process = |id| {
+            let is_found = self.search_process(id)?;
+            let may_be_other = is_found && self.may_have_other_handle(id);
+            is_ambiguous |= may_be_other;
+            Some(is_found && !may_be_other)
+        };
+        if search_process(closer_id)?
+            || (opener.thread_id != closer_id && search_process(opener.process_id)?)
         {
             return Some(true);
         }
@@ -128,7 +151,7 @@ impl DescriptorSearch {
             }
             let ids = self.processes.iter_process_ids();
             for id in ids.filter(|&id| is_allocated_between(id, first_id, last_id)) {
-                match self.search_process(id) {
+                match search_process(id) {
                     Some(false) => {}
                     // Other users start processes too, whose descriptors are hidden.
                     None if !self.is_descendant(id, [opener.process_id, closer_id]) => {}
@@ -137,7 +160,14 @@ impl DescriptorSearch {
             }
             first_id = last_id;
         }
-        Some(false)
+        (!is_ambiguous).then_some(false)
+    }
+
+    fn may_have_other_handle(&self, thread_id: u32) -> bool {
+        let opener_ids = &self.filter.other_opener_ids;
+        !opener_ids.is_empty()
+            && (self.processes.list_ancestry(thread_id))
+                .is_none_or(|ids| ids.iter().any(|id| opener_ids.contains(id)))
     }
 
     /// Returns whether `process_id` is known to descend from the process of one of `thread_ids`.
@@ -190,7 +220,8 @@ impl DescriptorSearch {
     /// `description` is the content of a file in `fdinfo`.
     fn is_duplicate(&self, description: &str) -> Option<bool> {
         let flags = OFlags::from_bits_retain(parse_field(description, "flags:", 8)? as u32);
-        let is_writable = flags.intersects(OFlags::WRONLY | OFlags::RDWR);
+        let is_writable = flags.intersects(OFlags::WRONLY | OFlags::RDWR)
+            && self.filter.flags.is_none_or(|it| it == flags & (OFlags::ACCMODE | OFlags::APPEND));
         Some(parse_field(description, "ino:", 10)? == self.inode_number && is_writable)
     }
 }
@@ -205,7 +236,12 @@ mod tests {
     fn only_writable_descriptors_of_the_inode_are_found() {
         let (writer, path) = tempfile::NamedTempFile::new().unwrap().into_parts();
         let (processes, inode_number) = (ProcessTable::new(), writer.metadata().unwrap().ino());
-        let search = DescriptorSearch { processes, inode_number, read_count: Arc::default() };
+        let search = DescriptorSearch {
+            processes,
+            inode_number,
+            filter: HandleFilter::default(),
+            read_count: Arc::default(),
+        };
         let _reader = fs::File::open(&path).unwrap();
         let duplicate = writer.try_clone().unwrap();
         drop(writer);

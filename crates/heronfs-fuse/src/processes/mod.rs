@@ -13,7 +13,7 @@ use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open};
 use rustix::thread::CapabilitySet;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::descriptors::{Opener, has_ended};
+pub(crate) use self::descriptors::{HandleFilter, Opener, has_ended};
 pub(crate) use self::threads::{OwnThread, ThreadProgress};
 
 /// A longer chain of ancestors is unknown.
@@ -104,10 +104,10 @@ impl ProcessTable {
         signals.iter().any(|signal| pending >> (signal.as_raw() - 1) & 1 == 1)
     }
 
-    /// Returns whether `thread_id` may be closing its descriptors in its exit, and so see no error. It has
+    /// Returns whether `thread_id` is closing its descriptors in its exit, and so sees no error. It has
     /// no memory by then.
-    pub(crate) fn may_be_exiting(self, thread_id: u32) -> bool {
-        self.read_status(thread_id).is_none_or(|status| find_field(&status, "VmSize:").is_none())
+    pub(crate) fn is_exiting(self, thread_id: u32) -> Option<bool> {
+        Some(find_field(&self.read_status(thread_id)?, "VmSize:").is_none())
     }
 
     /// Returns the process of `thread_id` and then its ancestors. A process that is ending may have
@@ -186,8 +186,8 @@ mod tests {
             assert_eq!(table.has_supplementary_group(id, 0), None);
             assert_eq!(table.has_any_capability((id, None), CapabilitySet::all(), (0, 0)), None);
             assert_eq!(table.find_working_directory(id), None);
-            assert_eq!(table.has_duplicate(table.describe_opener(id, id), id, 1).await, None);
-            assert!(table.may_be_exiting(id) && table.iter_open_inodes(id).next().is_none());
+            assert_eq!(table.has_descriptor(table.describe_opener(id, id), 1).await, None);
+            assert!(table.is_exiting(id).is_none() && table.iter_open_inodes(id).next().is_none());
             assert!(!table.is_waiting_for_processor(table.measure_progress(id)));
         }
     }

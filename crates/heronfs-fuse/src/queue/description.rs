@@ -48,6 +48,9 @@ pub(crate) struct DescriptionExtension {
     pub is_provisional: bool,
     /// The checksums of a checkpoint, with their [epoch](super::record::Record::start_checkpoint).
     pub checkpoint_checksums: Option<(u64, BTreeMap<u64, u32>)>,
+    /// The kernel may have dropped writebacks of the draft, which is then never recorded again.
+    #[serde(skip)]
+    pub may_lack_stores: bool,
 }
 
 /// Its encoding is part of the format that the name of a run states.

@@ -138,7 +138,7 @@ impl FileSystem {
         // It makes no later store, and the releases of its locks can share one writeback.
         if thread_id != 0
             && self.processes.is_available()
-            && self.processes.may_be_exiting(thread_id)
+            && self.processes.is_exiting(thread_id) != Some(false)
         {
             return None;
         }
