@@ -9,6 +9,7 @@ mod block;
 mod block_receiver;
 mod block_set;
 mod cache;
+mod capability_table;
 mod exchange;
 mod outbox;
 mod reply_queue;

@@ -3,6 +3,7 @@
 //! The thread that has produced them writes them itself. Waking the connection's task for that would also
 //! wake a second worker, about once for each block of a slow source.
 
+use std::collections::VecDeque;
 use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll, Waker, ready};
@@ -11,6 +12,8 @@ use heronfs_net::{ConnectionWriter, FrameError};
 use heronfs_proto::read::ReaderMessage;
 use parking_lot::Mutex;
 use tokio::io::AsyncWrite;
+
+use crate::capability_table::CapabilityTable;
 
 /// Sends messages in the order in which they are queued.
 pub(crate) struct Outbox<Writer = ConnectionWriter> {
@@ -24,17 +27,37 @@ struct Output<Writer> {
     writer: Writer,
     /// That of the task that runs [`Outbox::run`].
     waker: Waker,
+    /// The messages from the first that would repeat a large capability, while `accepts_references` is unknown.
+    deferred: VecDeque<ReaderMessage>,
+    capabilities: CapabilityTable,
+    /// The source's first reply shows it.
+    accepts_references: Option<bool>,
     /// The encoded frames that `writer` has not accepted.
     unsent: Vec<u8>,
     error: Option<FrameError>,
 }
 
 impl<Writer: AsyncWrite + Unpin> Output<Writer> {
-    fn poll_send(&mut self, queue: &Mutex<Vec<ReaderMessage>>) -> Poll<Result<(), FrameError>> {
-        let messages = std::mem::take(&mut *queue.lock());
-        for message in &messages {
+    fn encode_messages(&mut self) -> Result<(), FrameError> {
+        while let Some(message) = self.deferred.front_mut() {
+            if let ReaderMessage::Open { blob_id, ref capability } = *message {
+                match (self.capabilities.find_index(capability), self.accepts_references) {
+                    (Some(_), None) => break,
+                    (Some(capability_index), Some(true)) => {
+                        *message = ReaderMessage::OpenWithRetained { blob_id, capability_index };
+                    }
+                    _ => self.capabilities.insert_capability(capability),
+                }
+            }
             ConnectionWriter::encode_frame(message, &mut self.unsent)?;
+            self.deferred.pop_front();
         }
+        Ok(())
+    }
+
+    fn poll_send(&mut self, queue: &Mutex<Vec<ReaderMessage>>) -> Poll<Result<(), FrameError>> {
+        self.deferred.extend(std::mem::take(&mut *queue.lock()));
+        self.encode_messages()?;
         let (mut writer, context) =
             (Pin::new(&mut self.writer), &mut Context::from_waker(&self.waker));
         while !self.unsent.is_empty() {
@@ -70,10 +93,26 @@ impl<Writer: AsyncWrite + Unpin> Outbox<Writer> {
         }
     }
 
+    /// Records whether the source accepts [`ReaderMessage::OpenWithRetained`].
+    pub fn set_reference_support(&self, is_supported: bool) {
+        if let Some(output) = self.output.lock().as_mut() {
+            output.accepts_references = Some(is_supported);
+        }
+        self.send_messages();
+    }
+
     /// Starts to use `writer`, and sends what it has not accepted at once. Returns the first error.
     pub async fn run(&self, writer: Writer) -> FrameError {
         let waker = Waker::noop().clone();
-        *self.output.lock() = Some(Output { writer, waker, unsent: Vec::new(), error: None });
+        *self.output.lock() = Some(Output {
+            writer,
+            waker,
+            deferred: VecDeque::new(),
+            capabilities: CapabilityTable::default(),
+            accepts_references: None,
+            unsent: Vec::new(),
+            error: None,
+        });
         let poll_output = |context: &mut Context<'_>| {
             let mut output = self.output.lock();
             let output = output.as_mut().expect("it was set above");
@@ -95,10 +134,45 @@ impl<Writer: AsyncWrite + Unpin> Outbox<Writer> {
 mod tests {
     use std::sync::Arc;
 
-    use heronfs_proto::{BlobId, VolumeId};
+    use futures::FutureExt;
+    use heronfs_proto::read::MIN_REUSABLE_CAPABILITY_BYTES;
+    use heronfs_proto::{BlobId, Capability, VolumeId};
     use tokio::io::{AsyncReadExt, duplex};
 
     use super::*;
+
+    #[test]
+    fn large_capability_is_repeated_only_to_a_source_that_retains_none() {
+        let blob_id = BlobId { volume_id: VolumeId(1), epoch: 0, sequence: 0 };
+        let build_open = |marker| {
+            let capability = Capability(vec![marker; MIN_REUSABLE_CAPABILITY_BYTES].into());
+            ReaderMessage::Open { blob_id, capability }
+        };
+        let reference = ReaderMessage::OpenWithRetained { blob_id, capability_index: 1 };
+        for (is_supported, third) in [(true, reference), (false, build_open(1))] {
+            let (outbox, close) = (Outbox::new(), ReaderMessage::Close(blob_id));
+            let check_output = |messages: &[ReaderMessage]| {
+                let mut expected = Vec::new();
+                messages
+                    .iter()
+                    .for_each(|it| ConnectionWriter::encode_frame(it, &mut expected).unwrap());
+                assert!(
+                    outbox
+                        .output
+                        .lock()
+                        .as_ref()
+                        .is_some_and(|it: &Output<Vec<u8>>| it.writer == expected)
+                );
+            };
+            for message in [build_open(1), build_open(2), build_open(1), close.clone()] {
+                outbox.queue_message(message);
+            }
+            assert!(outbox.run(Vec::new()).now_or_never().is_none());
+            check_output(&[build_open(1), build_open(2)]);
+            outbox.set_reference_support(is_supported);
+            check_output(&[build_open(1), build_open(2), third, close]);
+        }
+    }
 
     #[tokio::test]
     async fn messages_stay_in_order_across_a_full_connection_until_it_fails() {

@@ -96,15 +96,17 @@ impl SourceConnection {
         tokio::select! {
             biased;
             error = outbox.run(writer) => Err(error.into()),
-            result = self.receive_messages(reader) => result,
+            result = self.receive_messages(reader, &outbox) => result,
         }
     }
 
     async fn receive_messages(
         &self,
         mut reader: ConnectionReader,
+        outbox: &Outbox,
     ) -> Result<Infallible, SourceError> {
         let (mut replies, mut receiver) = (Vec::new(), BlockReceiver::new(self.chunk_size));
+        let mut is_first_reply = true;
         loop {
             let mut receive = pin!(self.receive_reply(&mut reader, &mut receiver));
             let result = std::future::poll_fn(|context| {
@@ -115,6 +117,11 @@ impl SourceConnection {
                 poll
             });
             let reply = result.await?;
+            let is_announcement =
+                matches!(reply, SourceReply::Message(SourceMessage::RetainsCapabilities));
+            if std::mem::take(&mut is_first_reply) || is_announcement {
+                outbox.set_reference_support(is_announcement);
+            }
             replies.push((self.source_id, reply));
             if replies.len() >= MAX_BATCHED_REPLIES {
                 self.submit_replies(&mut replies);

@@ -17,6 +17,10 @@ use crate::{BlobId, Capability, Hash};
 pub const MAX_QUEUED_BLOCKS: usize = 1024;
 /// The most blobs that may be open on one connection.
 pub const MAX_OPEN_BLOBS: usize = 4096;
+/// A source retains this many of the last capabilities on a connection that have the second size or more.
+pub const MAX_REUSABLE_CAPABILITIES: usize = 8;
+/// See [`MAX_REUSABLE_CAPABILITIES`].
+pub const MIN_REUSABLE_CAPABILITY_BYTES: usize = 2048;
 /// The longest zone name in a [`SharingReader`].
 pub const MAX_ZONE_BYTES: usize = 255;
 /// A sharing reader advertises this many 64-block words, from the word of the reader's position.
@@ -100,6 +104,13 @@ pub enum ReaderMessage {
         /// The blocks of the [`LoadRequest`].
         blocks: Range<u32>,
     },
+    /// Like [`Self::Open`], with a retained capability. It needs [`SourceMessage::RetainsCapabilities`].
+    OpenWithRetained {
+        /// The blob.
+        blob_id: BlobId,
+        /// The number of capabilities that the source has retained since that one.
+        capability_index: u8,
+    },
 }
 
 /// The parameters of [`ReaderMessage::Load`].
@@ -167,6 +178,9 @@ pub enum SourceMessage {
         /// As in [`Self::Have`].
         words: Vec<(u32, u64)>,
     },
+    /// The source accepts [`ReaderMessage::OpenWithRetained`]. It precedes the replies about the first
+    /// blob with a capability. Release 0.3.0 does not send it.
+    RetainsCapabilities,
 }
 
 /// A holder that delays a reply, for its disk or its rate limit, shows this often that it is alive.

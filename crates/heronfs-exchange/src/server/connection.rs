@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout};
 
 use super::session::{BlockProvider, LimitExceeded, Reply, Session, Uplink};
 use crate::block::to_wrapping_micros;
+use crate::capability_table::CapabilityTable;
 
 /// A connection closes after this long without a message, or with a write that cannot finish.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -68,6 +69,8 @@ struct ServedConnection<'a, B: Backend> {
     remote: Identity,
     remote_ip: IpAddr,
     capabilities: BTreeMap<BlobId, Capability>,
+    /// Present once [`SourceMessage::RetainsCapabilities`] is sent.
+    retained: Option<CapabilityTable>,
     /// [`Backend::permits_pulls`] has returned `true`.
     is_pull_permitted: bool,
     /// Encoded frames and payloads, in the order of sending.
@@ -89,6 +92,7 @@ pub async fn serve_connection(
         remote: connection.remote_identity().clone(),
         remote_ip: remote_address.ip().to_canonical(),
         capabilities: BTreeMap::new(),
+        retained: None,
         is_pull_permitted: false,
         output: Vec::new(),
     };
@@ -151,6 +155,11 @@ impl<B: Backend> ServedConnection<'_, B> {
                 return Ok(());
             }
             ReaderMessage::Load(ref request) => request.blob_id,
+            ReaderMessage::OpenWithRetained { capability_index, .. } => {
+                return Err(ServeError::Denied(format!(
+                    "capability {capability_index} is not retained"
+                )));
+            }
             ReaderMessage::Join { blob_id, .. }
             | ReaderMessage::Subscribe { blob_id, .. }
             | ReaderMessage::Get { blob_id, .. }
@@ -177,7 +186,30 @@ impl<B: Backend> ServedConnection<'_, B> {
         }
     }
 
+    /// Retains the capability of an `Open`, or turns a reference to a retained one into an `Open`.
+    fn resolve_capability(&mut self, message: &mut ReaderMessage) -> Result<(), ServeError> {
+        match *message {
+            ReaderMessage::Open { ref capability, .. } if !capability.0.is_empty() => {
+                if self.retained.is_none() {
+                    self.output.push(encode_message(&SourceMessage::RetainsCapabilities)?);
+                }
+                self.retained.get_or_insert_default().insert_capability(capability);
+            }
+            ReaderMessage::OpenWithRetained { blob_id, capability_index } => {
+                let retained = self.retained.as_ref();
+                if let Some(capability) =
+                    retained.and_then(|it| it.get_capability(capability_index))
+                {
+                    *message = ReaderMessage::Open { blob_id, capability: capability.clone() };
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
     async fn handle_message(&mut self, mut message: ReaderMessage) -> Result<(), ServeError> {
+        self.resolve_capability(&mut message)?;
         if let ReaderMessage::Open { capability, .. } = &message
             && capability.0.is_empty()
             && self.remote.is_storage_peer()

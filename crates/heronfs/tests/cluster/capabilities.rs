@@ -155,7 +155,9 @@ impl BlockClient {
             let deadline = BootTime::now() + Duration::from_secs(10);
             let reply = loop {
                 match connection.read_frame().await? {
-                    SourceMessage::Status(_) | SourceMessage::Buffer { .. } => {}
+                    SourceMessage::Status(_)
+                    | SourceMessage::Buffer { .. }
+                    | SourceMessage::RetainsCapabilities => {}
                     // The kernel has evicted the chunk's pages, so the load waits for the disk.
                     SourceMessage::Missing { cause: MissingCause::NotLoaded, .. }
                         if BootTime::now() < deadline =>
