@@ -1,4 +1,4 @@
-"""Clients whose requests share one queue. Only `pytest.fail` is an expected failure."""
+"""Clients whose requests share one queue."""
 
 import asyncio
 import os
@@ -10,10 +10,8 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import boto3
-import pytest
 
 from local_cluster import ACCESS_KEY, SECRET_KEY, Cluster, start_cluster
-from test_known_issues import expect_failure
 
 PACKET_BYTES = 16 << 10
 PART_COUNT = 400
@@ -104,7 +102,6 @@ def upload_interleaved_objects(url, keys):
         s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts[upload["Key"]]})
 
 
-@expect_failure(reason="the client's other uploads delay each confirmation by over 2 s")
 def test_tree_is_stored_through_a_queue_that_its_uploads_fill(tmp_path):
     (tmp_path / "source").mkdir()
     for index in range(32):
@@ -115,13 +112,10 @@ def test_tree_is_stored_through_a_queue_that_its_uploads_fill(tmp_path):
         connect_through(uplink, cluster) as client,
     ):
         arguments = ("--timeout", "12s", "-r", tmp_path / "source", "/data/tree")
-        result = client.run("put", *arguments, check=False)
+        client.run("put", *arguments)
     assert uplink.sent_bytes > 0, "the client has bypassed the proxy"
-    if result.returncode != 0:
-        pytest.fail(f"exit code {result.returncode}: {result.stderr.decode()}")
 
 
-@expect_failure(reason="a reader sends the capability of all parts with the request for each")
 def test_requests_for_scattered_parts_grow_linearly(tmp_path):
     credential = tmp_path / "reader.pem"
     uplink = Uplink(bytes_per_s=1e12, queue_duration_s=1)
@@ -135,6 +129,4 @@ def test_requests_for_scattered_parts_grow_linearly(tmp_path):
         with connect_through(uplink, cluster) as client:
             result = client.run("cat", "--credential", credential, "/data/first")
     assert result.stdout == b"x" * PART_COUNT
-    assert uplink.sent_bytes > 0, "the client has bypassed the proxy"
-    if uplink.sent_bytes > PART_COUNT * MAX_SENT_BYTES_PER_PART:
-        pytest.fail(f"the reader of {PART_COUNT} parts has sent {uplink.sent_bytes} bytes")
+    assert 0 < uplink.sent_bytes <= PART_COUNT * MAX_SENT_BYTES_PER_PART

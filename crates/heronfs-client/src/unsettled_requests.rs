@@ -159,7 +159,7 @@ impl Client {
         let (group_key, requests) = (group.ring_key(), self.unsettled_requests());
         let recorder = COMMIT_RECORDER.try_with(Arc::clone).ok().filter(|_| call.is_commit());
         let tracked = TrackedCall { call, group_key, requests, recorder };
-        self.create_call_driver().run_procedure(tracked).await
+        self.run_confirmation(tracked, |tracked| tracked.call.get_copy_check_mut()).await
     }
 }
 

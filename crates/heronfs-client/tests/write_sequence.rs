@@ -206,6 +206,38 @@ fn stalled_commit_is_acknowledged_only_if_3_peers_confirm_again() {
 }
 
 #[test]
+fn holders_that_fail_over_250_ms_before_the_acknowledgement_do_not_count() {
+    // The holders from peer 12 on fail after their first reply.
+    let run_with_delays = |confirmation_ms: u64, commit_ms: u64| {
+        let (mut driver, mut is_sent) = (ScriptedDriver::default(), false);
+        let holders = list_contacts(10..16).into_iter().collect();
+        let copies = SegmentCopies { chunks: 0b11, holders, ..Default::default() };
+        let copies = BTreeMap::from([(SegmentId { blob_id: BLOB_ID, index: 0 }, copies)]);
+        let (router, mutations) = (create_router(), vec![Mutation::ConfirmRecovery]);
+        let mut call =
+            MutateCall::new(driver.now, &router, Group::Root, mutations, copies, 9, TIMEOUT);
+        let mut answer = |_, target: Target, request: &Request| {
+            let delay_ms = match request {
+                Request::ConfirmCopies(_) if is_sent && target.address.port() >= 12 => return None,
+                Request::ConfirmCopies(_) => confirmation_ms,
+                Request::Index { request: IndexRequest::Mutate { .. }, .. } => {
+                    is_sent = true;
+                    commit_ms
+                }
+                _ => 1,
+            };
+            Some((Duration::from_millis(delay_ms), answer_call(target, request)?))
+        };
+        loop {
+            if let Some(outcome) = driver.run_step_with_delays(&mut call, &mut answer) {
+                return outcome.map_or_else(|error| error.exit_code(), |_| 0);
+            }
+        }
+    };
+    assert_eq!([run_with_delays(1, 260), run_with_delays(260, 1)], [5, 5]);
+}
+
+#[test]
 fn stalled_batch_with_a_failed_mutation_confirms_the_chunks_of_the_others_again() {
     let blob_ids = [BLOB_ID, BlobId { sequence: 2, ..BLOB_ID }];
     let blobs = vec![BlobExtent::new(BLOB_ID, 1)];

@@ -32,8 +32,8 @@ const RANDOM_NONCE_BITS: u32 = 96;
 /// The replies to an upload that began this recently replace the confirmation. After a slower upload
 /// one more round trip matters little.
 const MAX_RECEIPT_AGE: Duration = Duration::from_millis(100);
-/// After a commit that took longer than this, the copies are confirmed again before it is reported.
-const MAX_UNCHECKED_COMMIT_DURATION: Duration = Duration::from_secs(1);
+/// If the confirmation began longer ago when the commit's reply arrives, it is repeated before the report.
+const MAX_CONFIRMATION_AGE: Duration = Duration::from_millis(250);
 /// That check gets at least this long, even if the commit has used the whole timeout.
 const MIN_RECHECK_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -66,6 +66,8 @@ pub struct MutateCall {
     timeout: Duration,
     /// Those of the last confirmation, for the next one.
     comparisons: Comparisons,
+    /// No holder has confirmed its copies earlier.
+    confirmation_started_at: BootTime,
     /// When the confirmation ended and the mutations were first sent.
     sent_at: BootTime,
     calls: CallSet<Result<MutationResults>>,
@@ -102,6 +104,7 @@ impl MutateCall {
             nonce,
             timeout,
             comparisons: Comparisons::new(),
+            confirmation_started_at: now,
             sent_at: now,
             calls: CallSet::new(router),
             phase: Phase::Finished,
@@ -161,6 +164,8 @@ impl MutateCall {
         let is_confirmed = (self.copies.values())
             .all(|copies| copies.confirmed_at.is_some_and(|time| now - time <= MAX_RECEIPT_AGE));
         let copies = if is_confirmed { Copies::new() } else { self.copies.clone() };
+        let receipt_times = self.copies.values().filter_map(|copies| copies.confirmed_at);
+        self.confirmation_started_at = receipt_times.min().filter(|_| is_confirmed).unwrap_or(now);
         let check = self.start_check(now, copies, self.timeout);
         Phase::Confirm(match self.has_base() {
             true => check.with_shortage_timeout(Splice::CONFIRMATION_TIMEOUT),
@@ -294,7 +299,7 @@ impl MutateCall {
             }
             Phase::Reconfirm(check, results) => {
                 let outcome = self.calls.drain_child(check)?.map_err(|error| {
-                    Error::OutcomeUnknown(format!("the commit was applied late, and then {error}"))
+                    Error::OutcomeUnknown(format!("the commit was applied, and then {error}"))
                 });
                 self.calls.finish(outcome.map(|()| std::mem::take(results)));
                 return Some(Phase::Finished);
@@ -303,7 +308,7 @@ impl MutateCall {
         };
         self.unsettled_request_id.take_if(|_| !matches!(outcome, Err(Error::OutcomeUnknown(_))));
         match outcome {
-            Ok(results) if now - self.sent_at > MAX_UNCHECKED_COMMIT_DURATION => {
+            Ok(results) if now - self.confirmation_started_at > MAX_CONFIRMATION_AGE => {
                 let timeout =
                     self.timeout.saturating_sub(now - self.sent_at).max(MIN_RECHECK_TIMEOUT);
                 let copies = select_committed_copies(std::mem::take(&mut self.copies), &results);
