@@ -21,7 +21,8 @@ impl Credential {
     /// Loads the credential of the machine that was enrolled in `data_directory`, if one was.
     pub fn load_machine(data_directory: &Path) -> Result<Option<Self>, CredentialError> {
         let path = data_directory.join(MACHINE_CERTIFICATE_FILE_NAME);
-        if !path.exists() {
+        // After an error the file may exist, and its read reports the cause.
+        if !path.try_exists().unwrap_or(true) {
             return Ok(None);
         }
         let load_files = || {
@@ -86,5 +87,19 @@ impl Credential {
         let certificate =
             description.signed_by(&SubjectPublicKeyInfo::from_der(public_key)?, &issuer)?;
         Ok([certificate.der().clone(), fleet_certificate.clone()])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn certificate_whose_path_cannot_be_examined_is_not_absent() {
+        let directory = tempfile::tempdir().unwrap();
+        assert!(Credential::load_machine(directory.path()).unwrap().is_none());
+        let path = directory.path().join(MACHINE_CERTIFICATE_FILE_NAME);
+        std::os::unix::fs::symlink(&path, &path).unwrap();
+        assert!(Credential::load_machine(directory.path()).is_err());
     }
 }

@@ -26,11 +26,14 @@ const MAX_PENDING_AGE: Duration = UPLOAD_KEEP_ALIVE_INTERVAL.saturating_mul(2);
 pub async fn repeat_expired_upload<T, Store: Future<Output = Result<T>>>(
     mut store: impl FnMut() -> Store,
 ) -> Result<T> {
+    let mut early_end_count = 0;
     loop {
         let start = BootTime::now();
         match store().await {
-            // An earlier end has another cause, which a repeat would have too.
-            Err(Error::UploadExpired(_)) if BootTime::now() - start > MAX_PENDING_AGE => {}
+            // An early end has another cause, such as a forced recovery, which may persist.
+            Err(Error::UploadExpired(_)) if early_end_count < 2 => {
+                early_end_count += u32::from(BootTime::now() - start < MAX_PENDING_AGE);
+            }
             result => return result,
         }
     }
@@ -257,4 +260,24 @@ impl Client {
 
 pub(super) fn extract_entry(result: Result<Outcome>) -> Result<Entry> {
     expect_reply!(result?, Outcome::Entry(entry) => entry)
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::ready;
+    use heronfs_proto::VolumeId;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn only_an_expired_upload_is_repeated_and_not_forever() {
+        let expiry = Error::UploadExpired(BlobId { volume_id: VolumeId(1), epoch: 0, sequence: 1 });
+        let unknown_outcome = Error::OutcomeUnknown(String::new());
+        for (mut errors, is_stored) in
+            [(vec![expiry.clone()], true), (vec![unknown_outcome], false), (vec![expiry; 9], false)]
+        {
+            let result = repeat_expired_upload(|| ready(errors.pop().map_or(Ok(()), Err))).await;
+            assert_eq!(result.is_ok(), is_stored);
+        }
+    }
 }

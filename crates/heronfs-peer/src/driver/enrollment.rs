@@ -79,7 +79,7 @@ fn adopt_directory_owner(directory: &Path) -> std::io::Result<()> {
 fn enroll_directory(config: &EnrollmentConfig) -> Result<Enrollment, PeerError> {
     let (directory, cluster_id) = (&config.data_directory, config.token.get_cluster_id());
     check_stored_cluster_id(directory, &cluster_id)?;
-    let has_identity = directory.join(IDENTITY_FILE_NAME).exists();
+    let has_identity = directory.join(IDENTITY_FILE_NAME).try_exists().unwrap_or(true);
     let earlier = Credential::load_machine(directory).ok().flatten();
     let earlier = earlier.filter(|credential| credential.cluster_id() == cluster_id);
     create_private_directory(directory)?;

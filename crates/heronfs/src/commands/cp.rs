@@ -114,9 +114,12 @@ async fn copy_entry(
     may_replace: bool,
 ) -> Result<Entry, Error> {
     // An existing directory stays an S3 marker unless the source is one.
-    let is_marker = |existing: Entry| !existing.is_plain_directory();
+    let has_marker = async || match client.stat(to).await {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
+        result => result.map(|existing| !existing.is_plain_directory()),
+    };
     let metadata = match entry.is_plain_directory() {
-        true if client.stat(to).await.is_ok_and(is_marker) => None,
+        true if has_marker().await? => None,
         true => Some(Default::default()),
         false if from.volume == to.volume => Some(entry.copy_metadata()),
         false => Some(entry.copy_metadata_with_parts()),
