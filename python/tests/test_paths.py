@@ -161,6 +161,12 @@ def test_copies_of_a_private_tree_are_private(fs, directory, tmp_path):
     assert modes == [0o700, 0o600]
 
 
+@pytest.mark.parametrize(("mode", "expected"), [(None, 0o755), (0o777, 0o755), (0o700, 0o700)])
+def test_mode_of_mkdir_only_restricts_the_default(fs, path, mode, expected):
+    fs.mkdir(path, mode=mode)
+    assert fs.info(path)["mode"] == expected
+
+
 def test_link_is_an_error_and_never_absent_data(cluster, fs, directory, tmp_path):
     zarr.create_array(tmp_path / "array", data=numpy.arange(1, 5), chunks=(2,))
     (tmp_path / "table").mkdir()

@@ -361,7 +361,8 @@ class HeronFileSystem(BulkFileSystem):
         self, path: Path, create_parents: bool = True, mode: int | None = None, **options: Any
     ) -> None:
         check_keywords(options)
-        path = self._strip_protocol(path)
+        # Callers pass `pathlib`'s default of 0o777, and expect a umask to reduce it.
+        path, mode = self._strip_protocol(path), mode and mode & 0o755
         await run_operation(self.get_client().create_directory(path, True, create_parents, mode))
 
     async def _makedirs(self, path: Path, exist_ok: bool = False) -> None:
