@@ -1,6 +1,7 @@
 //! When a draft is committed: at `close`, at `fsync`, at the release of a handle and at the end.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use fuser::{Errno, LockOwner};
 use heronfs_client::Error;
@@ -204,13 +205,20 @@ impl FileSystem {
 
     /// Fails once the mount is stopping, because a later write would reach no recovery file.
     pub(super) fn require_running(&self) -> Result<()> {
-        if self.commits.is_closed() { Err(translate_error(build_stop_error())) } else { Ok(()) }
+        if !self.commits.is_closed() {
+            return Ok(());
+        }
+        self.refuses_commits.store(true, Ordering::SeqCst);
+        Err(translate_error(build_stop_error()))
     }
 
     /// Precedes the unmount by the daemon, whose session serves the open files until its exit.
     pub(crate) async fn refuse_changes(&self) {
         self.commits.close();
         self.write_back_all_pages().await;
+        // The releases of the jobs that have exited start their commits first.
+        self.session_threads.wait_for_earlier_requests().await;
+        self.refuses_commits.store(true, Ordering::SeqCst);
     }
 
     /// Ends the mount. If `are_files_closed`, the kernel has dropped the releases that would have

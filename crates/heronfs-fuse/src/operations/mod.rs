@@ -100,6 +100,8 @@ pub(crate) struct FileSystem {
     found_volumes: Mutex<HashSet<Name>>,
     /// The commits and the writebacks in progress. It is closed once the mount is stopping.
     commits: TaskTracker,
+    /// The stop of the mount can have ended a job, whose exit must not commit its unfinished files.
+    refuses_commits: AtomicBool,
     owner: EntryOwner,
     mounted_at: SystemTime,
 }
@@ -155,6 +157,7 @@ impl FileSystem {
             expects_read: AtomicBool::new(false),
             found_volumes: Mutex::default(),
             commits: TaskTracker::new(),
+            refuses_commits: false.into(),
             owner: EntryOwner {
                 user_id: rustix::process::getuid().as_raw(),
                 group_id: rustix::process::getgid().as_raw(),
