@@ -13,6 +13,7 @@ use rangemap::RangeSet;
 
 use super::{Origin, RECOVERY_DIRECTORY_NAME, get_list_path, get_origin_path};
 use crate::draft_content::{DraftContent, open_version};
+use crate::inode_state::DraftKind;
 use crate::private_directory::list_private_directories;
 use crate::queue::description::{DraftDescription, Expectation};
 use crate::queue::orphans::collect_orphans;
@@ -324,6 +325,13 @@ async fn plan_commit(
     let layout = &mut description.layout;
     match (&listed_ranges, original, current) {
         (None, ..) => layout.base_length = 0,
+        // A description that has preceded the first write has neither a length nor a base.
+        (Some(_), Some(original), Some(current))
+            if original.layout.ranges.is_empty() && original.kind != DraftKind::Replacement =>
+        {
+            (layout.base_version, layout.base_length) = (current.version, current.size);
+            description.length = current.size.max(file.length);
+        }
         (Some(_), _, Some(current)) if has_discarded_base && is_forced => {
             (layout.base_version, layout.base_length) =
                 (current.version, current.size.min(file.length));
