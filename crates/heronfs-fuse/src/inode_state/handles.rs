@@ -342,7 +342,10 @@ impl InodeState {
         let flags = self.handles.get(&handle_id).map(get_flags);
         let others =
             self.iter_handles().filter(|&(id, it)| id != handle_id && Some(get_flags(it)) == flags);
-        HandleFilter { flags, other_opener_ids: others.map(|(_, it)| it.process_id).collect() }
+        let other_opener_ids = others.map(|(_, it)| it.process_id).collect();
+        let compares_append_flag =
+            self.handles.values().any(|it| Some(get_flags(it) ^ OFlags::APPEND) == flags);
+        HandleFilter { flags, compares_append_flag, other_opener_ids }
     }
 
     pub(crate) fn has_readers(&self) -> bool {

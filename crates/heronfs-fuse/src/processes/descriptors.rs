@@ -35,6 +35,9 @@ pub(crate) struct Opener {
 pub(crate) struct HandleFilter {
     /// The access mode and `O_APPEND`, which `/proc` shows.
     pub flags: Option<OFlags>,
+    /// Another handle differs only in `O_APPEND`. Otherwise that flag is ignored, because `fcntl`
+    /// can change it, as `make` does for its output.
+    pub compares_append_flag: bool,
     /// The processes that have opened other handles with these flags. A descriptor of one of them, or of
     /// a descendant, can belong to either handle.
     pub other_opener_ids: Vec<u32>,
@@ -220,8 +223,10 @@ impl DescriptorSearch {
     /// `description` is the content of a file in `fdinfo`.
     fn is_duplicate(&self, description: &str) -> Option<bool> {
         let flags = OFlags::from_bits_retain(parse_field(description, "flags:", 8)? as u32);
+        let mut mask = OFlags::ACCMODE;
+        mask.set(OFlags::APPEND, self.filter.compares_append_flag);
         let is_writable = flags.intersects(OFlags::WRONLY | OFlags::RDWR)
-            && self.filter.flags.is_none_or(|it| it == flags & (OFlags::ACCMODE | OFlags::APPEND));
+            && self.filter.flags.is_none_or(|it| it & mask == flags & mask);
         Some(parse_field(description, "ino:", 10)? == self.inode_number && is_writable)
     }
 }

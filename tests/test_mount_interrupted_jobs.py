@@ -1,0 +1,92 @@
+"""The partial output of a job does not replace a saved file, and its loss is reported."""
+
+import fcntl
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from local_cluster import TIMEOUT_S, wait_until
+from mount_helpers import MIB
+from test_known_issues import check_equal, expect_failure
+from test_mount_commit_queue import cluster, host, kill_daemon  # noqa: F401
+from test_mount_failed_drafts import sync_path
+
+# ruff: noqa: F811
+
+# It changes its output, and then repeats a step until the mount refuses that.
+JOB_SOURCE = """
+import mmap, os, sys, time
+output = os.open("output", os.O_RDWR)
+if sys.argv[1] == "store":
+    mapping = mmap.mmap(output, 0)
+    mapping[:3] = b"new"
+    run_step = lambda: mapping.__setitem__(3, 1)
+else:
+    os.write(output, b"new")
+    log = os.open("log", os.O_WRONLY | os.O_CREAT)
+    run_step = lambda: os.write(log, b"step")
+print("started", flush=True)
+while True:
+    run_step()
+    time.sleep(0.001)
+"""
+
+
+@pytest.mark.parametrize("step", ["store", "write to a log"])
+def test_job_that_a_stopping_mount_ends_leaves_a_recovery_file(host, step):
+    host.directory.write_remote("output", bytes(MIB))
+    argv = [sys.executable, "-c", JOB_SOURCE, step]
+    with (
+        host.mount(timeout_s=30) as daemon,
+        subprocess.Popen(argv, cwd=host.directory.path, stdout=subprocess.PIPE) as job,
+    ):
+        assert job.stdout.readline() == b"started\n"
+        daemon.terminate()
+        daemon.wait(TIMEOUT_S)
+        assert job.wait(TIMEOUT_S) != 0
+    assert host.directory.read_remote("output")[:3] == bytes(3)
+    [unsaved] = [it for it in host.list_unsaved() if it["path"].endswith("/output")]
+    assert Path(unsaved["local_path"]).read_bytes()[:3] == b"new"
+
+
+def test_forced_store_of_an_edit_without_a_checkpoint_keeps_the_rest_of_the_file(host):
+    host.directory.write_remote("file", b"0123456789")
+    with host.mount(timeout_s=30) as daemon:
+        descriptor = os.open(host.directory / "file", os.O_WRONLY)
+        os.pwrite(descriptor, b"new", 4)
+        kill_daemon(daemon, descriptor)
+    [unsaved] = host.list_unsaved()
+    Path(unsaved["local_path"] + ".ranges").write_text("4 3\n")
+    host.run_recovery("store", "--force", unsaved["name"], unsaved["path"])
+    assert host.directory.read_remote("file") == b"0123new789"
+
+
+def test_output_keeps_its_saved_version_after_fcntl_has_set_the_append_flag(host):
+    host.directory.write_remote("log", b"old")
+    with host.mount(timeout_s=30):
+        descriptor = os.open(host.directory / "log", os.O_WRONLY | os.O_TRUNC)
+        try:
+            # `make` does this with its standard output.
+            fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)
+            subprocess.run(["true"], stdout=descriptor, check=True)
+            assert host.directory.read_remote("log") == b"old"
+        finally:
+            os.close(descriptor)
+        assert host.directory.read_remote("log") == b""
+
+
+@expect_failure(reason="the daemon cannot tell `sync MOUNTPOINT` from another `fsync` of the root")
+def test_sync_of_the_mount_point_fails_after_another_session_has_synced_the_root(host):
+    host.directory.write_remote("result", b"old")
+    argv, root = ["sh", "-c", "{ echo new; read line; } 1<> result"], host.root / "mount"
+    with host.mount(timeout_s=30):
+        with subprocess.Popen(argv, cwd=host.directory.path, stdin=subprocess.PIPE) as shell:
+            wait_until(lambda: (host.directory / "result").stat().st_size == 4, "the write")
+            host.directory.write_remote("result", b"remote")
+            shell.communicate(b"\n")
+        # SQLite makes this call for a database in the root, and ignores its error.
+        subprocess.run(["sync", "--data", root], start_new_session=True, check=False)
+        check_equal(sync_path(root), "ESTALE")
