@@ -11,6 +11,7 @@ The archive has the `peers` directory and `expected.json`, a list of commands wi
 import fcntl
 import json
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -96,6 +97,9 @@ def describe_objects(s3: Any) -> list[list[str]]:
     rows = []
     for item in s3.list_objects_v2(Bucket="data")["Contents"]:
         head = s3.head_object(Bucket="data", Key=item["Key"], PartNumber=1)
+        # From release 0.4.0, a time that the endpoint adds has a leading zero.
+        if "mtime" in head["Metadata"]:
+            head["Metadata"]["mtime"] = re.sub(r"^0(?=\d)", "", head["Metadata"]["mtime"])
         values = [item["LastModified"], item["ETag"], head.get("PartsCount"), head["Metadata"]]
         rows.append([item["Key"], *map(str, values)])
     return rows
