@@ -190,7 +190,6 @@ def test_mount_with_its_cache_directory_below_the_mount_point_ends(cluster, tmp_
                 subprocess.run(["fusermount3", "-uz", tmp_path], check=True, timeout=TIMEOUT_S)
 
 
-@expect_failure(reason="the writeback of an earlier store counts as a later change")
 def test_modification_time_outlasts_earlier_stores_into_a_mapping(directory):
     with open(directory / "file", "w+b") as file:
         file.truncate(mmap.PAGESIZE)
@@ -200,7 +199,6 @@ def test_modification_time_outlasts_earlier_stores_into_a_mapping(directory):
     check_equal((directory / "file").stat().st_mtime, 1000)
 
 
-@expect_failure(reason="a write that finds no draft to commit is repeated only once")
 def test_parallel_writers_share_a_small_spool(cluster, prefix, tmp_path):
     cluster.run("mkdir", f"/data/{prefix}")
     mount_point = tmp_path / "mount"
@@ -218,7 +216,6 @@ def test_parallel_writers_share_a_small_spool(cluster, prefix, tmp_path):
             check_equal([writer.wait(TIMEOUT_S) for writer in writers], [0] * len(writers))
 
 
-@expect_failure(reason="the queue does not release the name of a discarded commit")
 def test_discarded_exclusive_file_frees_its_name(tmp_path):
     mount_point, options = tmp_path / "mount", ("--cache-dir", tmp_path)
     with (

@@ -90,10 +90,10 @@ def test_append_on_a_covered_mount_is_not_split(cluster, directory, prefix, tmp_
     check_equal(directory.read_remote("log").index(b"b"), 0)
 
 
-@expect_failure(reason="the rename holds the lock that the commit needs, and waits for the `fsync`")
 def test_rename_onto_a_file_in_fsync_does_not_fail_the_appends(
     cluster, directory, prefix, tmp_path
 ):
+    """Only the `fsync` can fail, after one timeout."""
     with (
         cluster.start_mount(tmp_path, "--timeout", "3s") as daemon,
         LockProcess() as writer,
@@ -122,8 +122,11 @@ def test_rename_onto_a_file_in_fsync_does_not_fail_the_appends(
                     wait_for_request(syncer)
                     renamer.start_call("rename", str(log_path), str(target_path))
                     assert not renamer.has_result(1)
-            syncer.receive_result(), renamer.receive_result()
-            check_equal(writer.run_call("close", descriptors[log_path]), None)
+            results = syncer.receive_result(), renamer.receive_result()
+            assert results in ((None, None), ("EIO", None))
+            assert writer.run_call("close", descriptors[log_path]) is None
+            if results[0] == "EIO":
+                break
 
 
 @expect_failure(reason="the offset equals a length that the kernel can have")

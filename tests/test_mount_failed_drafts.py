@@ -111,6 +111,18 @@ def test_marker_follows_the_stores_of_a_forked_worker(host):
         assert host.directory.read_remote("output").count(b"x") == MIB
 
 
+def test_change_in_an_outage_fails_and_leaves_a_running_mapping_alone(host):
+    host.directory.write_remote("output", bytes(MIB))
+    with host.mount(timeout_s=2), start_mapping_job(host.directory / "output", "worker"):
+        # The index then answers lookups, but accepts no writes.
+        with pause_processes(host.cluster.list_peer_process_ids()[:1]):
+            assert run_local_call("mkdir", host.directory / "done") == "EIO"
+            assert host.list_unsaved() == []
+        path = host.directory / "later"
+        wait_until(lambda: run_local_call("mkdir", path) is None, "the end of the outage")
+        assert host.directory.read_remote("output").count(b"x") == MIB
+
+
 def test_change_commits_no_stores_while_their_file_has_a_descriptor(host):
     host.directory.write_remote("output", b"a")
     with host.mount(timeout_s=30), LockProcess() as job:

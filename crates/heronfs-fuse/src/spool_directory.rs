@@ -17,7 +17,6 @@ use heronfs_client::Client;
 use heronfs_proto::hash_tree::hash_content;
 use parking_lot::Mutex;
 use rustix::fs::{IFlags, ioctl_getflags, ioctl_setflags};
-use rustix::io::Errno;
 
 use crate::private_directory::{
     FILE_MODE, create_private_directory, exempt_files_from_cleanup, list_private_directories,
@@ -237,6 +236,7 @@ pub(crate) struct SpoolDirectory {
     next_number: AtomicU64,
     limit_bytes: u64,
     charged_bytes: AtomicU64,
+    charge_change_count: AtomicU64,
     /// Its files count against `limit_bytes`.
     pub recovery: RecoveryDirectory,
 }
@@ -267,7 +267,7 @@ impl SpoolDirectory {
         })?;
         let recovery = RecoveryDirectory::open(&parent, run.directory.clone())?;
         exempt_files_from_cleanup(&run.directory);
-        let (next_number, charged_bytes) = Default::default();
+        let (next_number, charged_bytes, charge_change_count) = Default::default();
         Ok(Arc::new(Self {
             parent,
             run,
@@ -276,6 +276,7 @@ impl SpoolDirectory {
             next_number,
             limit_bytes,
             charged_bytes,
+            charge_change_count,
             recovery,
         }))
     }
@@ -312,7 +313,7 @@ impl SpoolDirectory {
         self.limit_bytes.saturating_add(extra_bytes).saturating_sub(used_bytes).min(disk_bytes)
     }
 
-    /// Replaces a charge of `old_bytes` by one of `new_bytes`. A decrease always succeeds.
+    /// Replaces a charge of `old_bytes` by one of `new_bytes`. A decrease always succeeds. Unlike that of a full disk, the error has no OS error number.
     pub(crate) fn exchange_charge(&self, old_bytes: u64, new_bytes: u64) -> io::Result<()> {
         let limit_bytes = self.limit_bytes.saturating_sub(self.recovery.get_used_bytes());
         let exchange = |total_bytes: u64| {
@@ -320,7 +321,18 @@ impl SpoolDirectory {
                 .filter(|&new_total_bytes| new_total_bytes <= total_bytes.max(limit_bytes))
         };
         let result = self.charged_bytes.try_update(Ordering::Relaxed, Ordering::Relaxed, exchange);
-        result.map(drop).map_err(|_| Errno::NOSPC.into())
+        result
+            .map_err(|_| io::Error::new(io::ErrorKind::StorageFull, "the spool is at its limit"))?;
+        self.charge_change_count.fetch_add(u64::from(old_bytes != new_bytes), Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// Returns a value that differs from an earlier one if a spool has grown, shrunk or ended since.
+    pub(crate) fn get_charge_stamp(&self) -> (u64, u64) {
+        (
+            self.charged_bytes.load(Ordering::Relaxed),
+            self.charge_change_count.load(Ordering::Relaxed),
+        )
     }
 
     /// Charges `byte_count` bytes, whatever the limit.

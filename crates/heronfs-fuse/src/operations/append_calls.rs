@@ -37,6 +37,7 @@ impl FileSystem {
             return locked;
         }
         drop(locked);
+        let _wait_registration = self.register_append_wait();
         let timeout = self.client.timeout() * MAX_TIMEOUT_COUNT;
         match tokio::time::timeout(timeout, Box::pin(self.lock_between_appends(inode))).await {
             Ok(locked) => locked,

@@ -167,6 +167,10 @@ impl FileSystem {
             TimeOrNow::Now => changes.size.is_none().then(UnixTime::now),
         });
         let mode = changes.mode.map(|mode| u32::from(mode.bits()) & 0o7777);
+        // The writeback of an earlier store would set the time again. A truncation suspends writeback.
+        if modified.is_some() && changes.size.is_none() {
+            self.write_back_pages(&inode).await;
+        }
         if mode.is_some() || modified.is_some() {
             let process_id = self.processes.find_process_id(thread_id);
             let is_deferred = {

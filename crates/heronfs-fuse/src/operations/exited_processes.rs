@@ -6,20 +6,22 @@
 
 use std::collections::HashMap;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use fuser::Errno;
+use heronfs_client::Error;
 use heronfs_proto::BootTime;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio_util::sync::DropGuard;
 
 use super::FileSystem;
-use crate::errno::Result;
+use crate::errno::{Result, translate_error};
 use crate::inode::Inode;
 use crate::inode_state::{CommitTrigger, Handle};
-use crate::interruption::wait_unless_killed;
+use crate::interruption::{CALLER_KILLED, wait_unless_killed};
+use crate::queue::is_outage;
 use crate::running_operations::RunningOperations;
 
 /// A truncation takes a writeback of its file that lasts this long for one that it suspends.
@@ -33,6 +35,8 @@ pub(super) struct UnawaitedCommits {
     releases: RunningOperations<()>,
     /// The flushes and the unlocks whose callers were killed, by the time of their `EINTR`.
     interrupted_closes: RunningOperations<BootTime>,
+    /// The start of each commit's wait for the end of an append's system call.
+    append_waits: Mutex<Vec<Weak<BootTime>>>,
 }
 
 #[derive(Clone)]
@@ -87,10 +91,38 @@ impl FileSystem {
         self.unawaited_commits.interrupted_closes.register_operation(BootTime::now())
     }
 
+    /// Records that a commit waits for the end of an append, until the result is dropped.
+    pub(super) fn register_append_wait(&self) -> Arc<BootTime> {
+        let (started_at, mut waits) =
+            (Arc::new(BootTime::now()), self.unawaited_commits.append_waits.lock());
+        waits.retain(|wait| wait.strong_count() > 0);
+        waits.push(Arc::downgrade(&started_at));
+        started_at
+    }
+
+    /// Waits for the running releases. A change fails if a commit waits a whole timeout for the end of
+    /// an append: a `rename` can hold the kernel's lock of that file, and wait for one that the change holds.
+    async fn wait_for_releases(&self) -> Result<()> {
+        let UnawaitedCommits { releases, append_waits, .. } = &self.unawaited_commits;
+        let mut wait = pin!(releases.wait_for_operations(&()));
+        loop {
+            let started_at = BootTime::now();
+            if tokio::time::timeout(self.client.timeout(), &mut wait).await.is_ok() {
+                return Ok(());
+            }
+            let is_stalled =
+                append_waits.lock().iter().filter_map(Weak::upgrade).any(|it| *it <= started_at);
+            if is_stalled && CALLER_KILLED.try_get().is_ok() {
+                let cause = "an earlier commit waits for the end of an append".to_owned();
+                return Err(translate_error(Error::Unavailable(cause)));
+            }
+        }
+    }
+
     /// Waits until the data of each process that has exited is committed, queued or refused. It must be
     /// the first wait of its request. `own_inode` is the file that the request commits itself.
     ///
-    /// Only a change fails, if its caller is killed. A flush or an unlock always continues.
+    /// A change fails if its caller is killed, or if an outage keeps the stores of a running job uncommitted. A flush or an unlock always continues.
     pub(super) async fn wait_for_exited_processes(&self, own_inode: Option<&Inode>) -> Result<()> {
         self.wait_for_unawaited_commits(own_inode, true).await
     }
@@ -128,8 +160,7 @@ impl FileSystem {
         own_inode: Option<&Inode>,
         can_write_back: bool,
     ) -> Result<()> {
-        let UnawaitedCommits { flushed_handles, releases, interrupted_closes, .. } =
-            &self.unawaited_commits;
+        let UnawaitedCommits { flushed_handles, interrupted_closes, .. } = &self.unawaited_commits;
         let (started_at, mut handles) = (BootTime::now(), Vec::new());
         for (&handle_id, handle) in &*flushed_handles.lock() {
             let is_own = own_inode.is_some_and(|own| own.number == handle.inode.number);
@@ -137,38 +168,53 @@ impl FileSystem {
                 handles.push((handle_id, handle.clone()));
             }
         }
+        let mut result = Ok(());
         if !handles.is_empty() {
             Box::pin(self.session_threads.wait_for_earlier_requests()).await;
             if can_write_back {
                 Box::pin(self.wait_for_delayed_releases(&handles)).await;
             }
             for (handle_id, handle) in &handles {
-                Box::pin(self.finish_stores(*handle_id, handle)).await;
+                if result.is_ok() {
+                    result = Box::pin(self.finish_stores(*handle_id, handle)).await;
+                }
             }
         }
-        releases.wait_for_operations(&()).await;
+        Box::pin(self.wait_for_releases()).await?;
         let closes = interrupted_closes.wait_for_matching_operations(|&time| time < started_at);
-        wait_unless_killed(closes).await.map(drop)
+        wait_unless_killed(closes).await.and(result)
     }
 
     /// Commits the stores that were written back, or makes a change report their loss, if only mappings
-    /// keep `handle_id`. While it has a descriptor, the exit of a process flushes that.
-    async fn finish_stores(&self, handle_id: u64, handle: &FlushedHandle) {
+    /// keep `handle_id`. While it has a descriptor, the exit of a process flushes that. The work counts as a release.
+    async fn finish_stores(&self, handle_id: u64, handle: &FlushedHandle) -> Result<()> {
         let (inode, trigger) = (&handle.inode, CommitTrigger::LaterChange);
         let origin = {
             let state = inode.lock_state();
             let is_due = |it: &&Handle| it.has_unreported_error() || state.is_commit_due(trigger);
             state.find_handle(handle_id).filter(is_due).map(|it| (it.mapping_opener, it.writer))
         };
-        let Some((Some(opener), writer)) = origin else { return };
+        let Some((Some(opener), writer)) = origin else { return Ok(()) };
         let search =
             async || self.processes.has_descriptor(opener, inode.number).await == Some(true);
-        if !*handle.has_descriptor.get_or_init(search).await {
-            let _ = self.commit_on(inode, trigger).await;
-            if inode.lock_state().take_unreported_error(handle_id) {
-                self.record_unreported_failure(inode, writer.as_slice());
-            }
+        if *handle.has_descriptor.get_or_init(search).await {
+            return Ok(());
         }
+        if inode.lock_state().is_commit_due(trigger) {
+            // In an outage only this change fails, and not the mapping of a running job.
+            let probe = wait_unless_killed(self.client.probe_index_log(&inode.volume)).await?;
+            probe.err().filter(is_outage).map_or(Ok(()), |error| Err(translate_error(error)))?;
+        }
+        let registration = self.unawaited_commits.releases.register_operation(());
+        let (file_system, inode) = (self.clone_reference(), inode.clone());
+        tokio::spawn(async move {
+            let _ = file_system.commit_on(&inode, trigger).await;
+            if inode.lock_state().take_unreported_error(handle_id) {
+                file_system.record_unreported_failure(&inode, writer.as_slice());
+            }
+            drop(registration);
+        });
+        Ok(())
     }
 
     /// Returns once the kernel has sent those releases of `handles` that only awaited writebacks.

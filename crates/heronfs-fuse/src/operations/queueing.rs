@@ -157,7 +157,7 @@ impl FileSystem {
         let state = inode.lock_state();
         let guards = CommitGuards {
             locks,
-            _name_reservation: state.creation().and_then(|it| it.reservation.clone()),
+            name_reservation: state.creation().and_then(|it| it.reservation.clone()),
             _directory_reservation: state.draft().and_then(|it| it.directory_reservation.clone()),
         };
         (description, guards)

@@ -1,5 +1,6 @@
 //! The calls that change the content of a file, and so its draft.
 
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -111,7 +112,9 @@ impl FileSystem {
             true => data.clone(),
             false => data.slice(locate_range(range, write.range.start)),
         };
-        let mut can_free_spool = true;
+        // The spool's stamp when no draft was left to commit. Another writer can take the free space
+        // first, so only a failure with that stamp is final.
+        let mut exhausted_stamp = None;
         let (mut locked, ranges, needs_space) = loop {
             let mut locked = inode.lock_content().await;
             if caller.is_some() {
@@ -135,9 +138,16 @@ impl FileSystem {
                 let is_exhausted = || content.has_overflow() || self.is_spool_exhausted();
                 Ok((ignores_limit || write.get_append_caller().is_some()) && is_exhausted())
             };
-            match self.session_threads.run_blocking_call(write_ranges).await {
+            let result = self.session_threads.run_blocking_call(write_ranges).await;
+            // A write that the disk refuses changes the stamp itself.
+            let is_at_limit =
+                result.as_ref().is_err_and(|it: &io::Error| it.raw_os_error().is_none());
+            let stamp = Some(is_at_limit.then(|| self.spool_directory.get_charge_stamp()));
+            match result {
                 Ok(needs_space) => break (locked, ranges, needs_space),
-                Err(cause) if can_free_spool && !ignores_limit && is_out_of_space(&cause) => {
+                Err(cause)
+                    if stamp != exhausted_stamp && !ignores_limit && is_out_of_space(&cause) =>
+                {
                     drop(locked)
                 }
                 Err(cause) => {
@@ -145,7 +155,8 @@ impl FileSystem {
                     return Err(self.fail_write(&mut locked, Error::from_io(context, cause)).await);
                 }
             }
-            can_free_spool = self.free_spool_space(inode).await;
+            let is_freed = self.free_spool_space(inode).await;
+            exhausted_stamp = stamp.filter(|_| !is_freed);
         };
         let content = locked.content.as_mut().expect("the write was spooled");
         let new_writer = caller.filter(|&caller| inode.lock_state().is_new_writer(caller));
@@ -194,6 +205,13 @@ impl FileSystem {
         let largest = inodes.into_iter().max_by_key(|inode| get_spooled_bytes(&inode.lock_state()));
         let Some(inode) = largest else {
             self.wait_for_closed_unlinked_files().await;
+            // The spool has the bytes of a write before its draft does, and after the end of its commit.
+            let inodes = self.lock_inodes().list_changing_inodes();
+            for inode in inodes {
+                if get_spooled_bytes(&inode.lock_content().await.lock_state()) > 0 {
+                    return true;
+                }
+            }
             return false;
         };
         // A write does not wait for its own call.

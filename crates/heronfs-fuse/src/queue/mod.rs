@@ -79,7 +79,7 @@ pub(crate) enum FailureCause {
 pub(crate) struct CommitGuards {
     /// The locks under which the draft was written. Their releases wait for the commit.
     pub locks: Vec<Arc<NodeLock>>,
-    pub _name_reservation: Option<Arc<NameReservation>>,
+    pub name_reservation: Option<Arc<NameReservation>>,
     pub _directory_reservation: Option<DirectoryReservation>,
 }
 
@@ -98,6 +98,14 @@ pub(crate) struct QueuedCommit {
 impl QueuedCommit {
     fn list_locks(&self) -> &[Arc<NodeLock>] {
         self.guards.as_ref().map_or(&[], |guards| &guards.locks)
+    }
+
+    /// Lets other clients create the name of a new file that will never be committed.
+    async fn release_name(&self) {
+        if let Some(reservation) = self.guards.as_ref().and_then(|it| it.name_reservation.as_ref())
+        {
+            reservation.release().await;
+        }
     }
 
     pub(crate) fn needs_lock(&self, is_selected: impl Fn(&NodeLock) -> bool) -> bool {
@@ -276,6 +284,7 @@ impl CommitQueue {
         let _lock_file = match block_in_place(claim) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 *content = None;
+                commit.release_name().await;
                 return block_in_place(|| record.remove()).map_err(describe_disk_error);
             }
             result => result.map_err(describe_disk_error)?,
@@ -295,6 +304,7 @@ impl CommitQueue {
                     .await
                     .map_err(describe_disk_error)?;
                 on_failure(&description, FailureCause::Commit(error));
+                commit.release_name().await;
             }
         }
         block_in_place(|| record.remove()).map_err(describe_disk_error)?;
