@@ -79,7 +79,6 @@ def peer_with_storage_directory(small_cluster, tmp_path) -> Iterator[tuple[str, 
         yield address, data_directory, storage_directory
 
 
-@expect_failure(reason="fsck omits a file whose number belongs to a deleted snapshot")
 def test_fsck_reports_a_lost_file_of_a_snapshot_while_later_ones_are_deleted(tmp_path):
     later_names = [f"later-{index}" for index in range(50)]
     with start_cluster(tmp_path, 5) as cluster:

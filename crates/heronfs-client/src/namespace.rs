@@ -95,7 +95,9 @@ impl Client {
                 if self.network().get_feature_level() >= FeatureLevel::LEVEL_3 {
                     self.check_change(path).await?;
                 }
-                let mode = current.filter(Entry::is_file).map(|file| file.mode);
+                // From level 4 the index keeps the mode, also one that is set during the upload.
+                let needs_mode = self.network().get_feature_level() < FeatureLevel::LEVEL_4;
+                let mode = current.filter(|it| it.is_file() && needs_mode).map(|file| file.mode);
                 return Ok(Attributes { mode, ..Attributes::default() });
             }
         }))

@@ -12,6 +12,7 @@ use crate::conditions::ETagList;
 use crate::directories::{Obstacle, REMOVAL_RETRY_DELAY, resolve_directory};
 use crate::error::{convert_error, is_missing_object};
 use crate::object::ObjectKey;
+use crate::write_order::{WriteOrder, WriteTicket};
 
 /// The requirement of a request on the object that it replaces or removes.
 pub(crate) enum Precondition {
@@ -43,6 +44,7 @@ pub(crate) struct ConditionalWrite<'a> {
     pub client: &'a Client,
     pub key: &'a ObjectKey,
     pub precondition: Precondition,
+    ticket: WriteTicket,
     /// It starts at the first refusal.
     deadline: Option<BootTime>,
     /// Whether the last attempt failed because an entry exists.
@@ -52,8 +54,23 @@ pub(crate) struct ConditionalWrite<'a> {
 }
 
 impl<'a> ConditionalWrite<'a> {
-    pub fn new(client: &'a Client, key: &'a ObjectKey, precondition: Precondition) -> Self {
-        Self { client, key, precondition, deadline: None, is_name_taken: false, empty_tree: None }
+    /// Call this at the arrival of the request.
+    pub fn new(
+        client: &'a Client,
+        order: &WriteOrder,
+        key: &'a ObjectKey,
+        precondition: Precondition,
+    ) -> Self {
+        let ticket = order.register_write(&key.path);
+        Self {
+            client,
+            key,
+            precondition,
+            ticket,
+            deadline: None,
+            is_name_taken: false,
+            empty_tree: None,
+        }
     }
 
     /// Evaluates the precondition on `entry`, the current object, and returns the condition that
@@ -68,8 +85,30 @@ impl<'a> ConditionalWrite<'a> {
         }
     }
 
-    /// Returns the condition of the next attempt.
+    /// Call this once the content is stored, and before each attempt.
+    pub async fn wait_for_earlier_writes(&self) -> S3Result<()> {
+        let (client, path) = (self.client, &self.key.path);
+        let authorization =
+            async { client.check_writable(&path.volume).await.map_err(convert_error) };
+        let result =
+            tokio::time::timeout(client.timeout(), self.ticket.wait_for_commit(authorization))
+                .await;
+        result.map_err(|_| {
+            s3_error!(
+                ServiceUnavailable,
+                "an earlier write of {:?} is still running",
+                path.to_string()
+            )
+        })?
+    }
+
+    /// Returns the condition of the next attempt, once that may start.
     pub async fn resolve_condition(&self) -> S3Result<Condition> {
+        self.wait_for_earlier_writes().await?;
+        self.evaluate_precondition().await
+    }
+
+    pub async fn evaluate_precondition(&self) -> S3Result<Condition> {
         match self.precondition {
             _ if let Some(version) = self.empty_tree => Ok(Condition::Version(version)),
             Precondition::None => Ok(Condition::Always),

@@ -22,6 +22,7 @@ use crate::object::{
     fetch_headers, get_etag,
 };
 use crate::read::open_object;
+use crate::write_order::WriteOrder;
 
 pub(crate) const COPY_SOURCE_HEADER: &str = "x-amz-copy-source";
 
@@ -133,7 +134,7 @@ async fn transfer_object(
     let file = open_object(client, source, None).await?;
     let attributes = prepare_copy(client, request, source, file.entry(), key).await?;
     // A condition that already fails saves the transfer.
-    write.resolve_condition().await?;
+    write.evaluate_precondition().await?;
     let range = 0..file.entry().size;
     let content = copy_content(client, &file, range, &key.path.volume, &request.extensions).await?;
     write.commit_content(content, attributes).await
@@ -146,6 +147,7 @@ async fn share_object(
     source: &ObjectKey,
 ) -> S3Result<Entry> {
     let (client, key) = (write.client, write.key);
+    write.wait_for_earlier_writes().await?;
     loop {
         let entry = source.get_entry(client).await?;
         let mut attributes = prepare_copy(client, request, source, &entry, key).await?;
@@ -177,11 +179,13 @@ async fn share_object(
 
 pub(crate) async fn copy_object(
     client: &Client,
+    order: &WriteOrder,
     request: S3Request<CopyObjectInput>,
 ) -> S3Result<S3Response<CopyObjectOutput>> {
     let (input, headers) = (&request.input, &request.headers);
     let (source, key) = (parse_copy_source(headers)?, ObjectKey::parse(&input.bucket, &input.key)?);
-    let mut write = ConditionalWrite::new(client, &key, Precondition::from_headers(headers)?);
+    let mut write =
+        ConditionalWrite::new(client, order, &key, Precondition::from_headers(headers)?);
     let entry = if source.path.volume != key.path.volume && !source.is_directory {
         transfer_object(&mut write, &request, &source).await?
     } else {

@@ -11,6 +11,7 @@ use s3s::validation::NameValidation;
 use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 
 use crate::adapter::VerifiedRequest;
+use crate::write_order::WriteOrder;
 use crate::{Account, buckets, copy, listing, multipart, object, read, write};
 
 type Response<Output> = S3Result<S3Response<Output>>;
@@ -18,6 +19,7 @@ type Response<Output> = S3Result<S3Response<Output>>;
 #[derive(Clone)]
 pub(crate) struct Gateway {
     accounts: Arc<HashMap<String, Account>>,
+    write_order: WriteOrder,
 }
 
 impl Gateway {
@@ -28,7 +30,7 @@ impl Gateway {
             let client = account.client.with_quorum_check().with_related_clients(clients.clone());
             (account.access_key.clone(), Account { client, ..account })
         });
-        Self { accounts: Arc::new(accounts.collect()) }
+        Self { accounts: Arc::new(accounts.collect()), write_order: WriteOrder::default() }
     }
 
     fn get_account(&self, access_key: &str) -> S3Result<&Account> {
@@ -126,28 +128,28 @@ impl S3 for Gateway {
         &self,
         mut request: S3Request<PutObjectInput>,
     ) -> Response<PutObjectOutput> {
-        write::put_object(self.restore_request(&mut request)?, request).await
+        write::put_object(self.restore_request(&mut request)?, &self.write_order, request).await
     }
 
     async fn copy_object(
         &self,
         mut request: S3Request<CopyObjectInput>,
     ) -> Response<CopyObjectOutput> {
-        copy::copy_object(self.restore_request(&mut request)?, request).await
+        copy::copy_object(self.restore_request(&mut request)?, &self.write_order, request).await
     }
 
     async fn delete_object(
         &self,
         mut request: S3Request<DeleteObjectInput>,
     ) -> Response<DeleteObjectOutput> {
-        write::delete_object(self.restore_request(&mut request)?, request).await
+        write::delete_object(self.restore_request(&mut request)?, &self.write_order, request).await
     }
 
     async fn delete_objects(
         &self,
         mut request: S3Request<DeleteObjectsInput>,
     ) -> Response<DeleteObjectsOutput> {
-        write::delete_objects(self.restore_request(&mut request)?, request).await
+        write::delete_objects(self.restore_request(&mut request)?, &self.write_order, request).await
     }
 
     async fn create_multipart_upload(
@@ -175,7 +177,8 @@ impl S3 for Gateway {
         &self,
         mut request: S3Request<CompleteMultipartUploadInput>,
     ) -> Response<CompleteMultipartUploadOutput> {
-        multipart::complete_upload(self.restore_request(&mut request)?, request).await
+        multipart::complete_upload(self.restore_request(&mut request)?, &self.write_order, request)
+            .await
     }
 
     async fn abort_multipart_upload(

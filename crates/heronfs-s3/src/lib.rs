@@ -25,6 +25,7 @@ mod read;
 mod request_body;
 mod server;
 mod write;
+mod write_order;
 mod xml;
 
 use heronfs_client::Client;

@@ -18,6 +18,7 @@ use crate::listing::{KeyEncoder, clamp_limit};
 use crate::object::{ObjectKey, build_upload_attributes, convert_time, parse_bucket};
 use crate::read::open_object;
 use crate::request_body::store_body;
+use crate::write_order::WriteOrder;
 
 /// The fixed width makes the order of the text that of the numbers.
 fn format_upload_id(upload_id: MultipartId) -> String {
@@ -259,6 +260,7 @@ async fn commit_parts(
 
 pub(crate) async fn complete_upload(
     client: &Client,
+    order: &WriteOrder,
     request: S3Request<CompleteMultipartUploadInput>,
 ) -> S3Result<S3Response<CompleteMultipartUploadOutput>> {
     let input = request.input;
@@ -273,7 +275,7 @@ pub(crate) async fn complete_upload(
     let parts = parse_completed_parts(input.multipart_upload)?;
     let etag = compute_multipart_etag(parts.iter().map(|part| (part.number, part.md5.as_str())))?;
     let mut write =
-        ConditionalWrite::new(client, &key, Precondition::from_headers(&request.headers)?);
+        ConditionalWrite::new(client, order, &key, Precondition::from_headers(&request.headers)?);
     if let Err(error) =
         commit_parts(&mut write, upload_id, &parts, &etag, input.mpu_object_size).await
     {

@@ -17,6 +17,7 @@ use crate::directories::put_marker;
 use crate::error::is_missing_object;
 use crate::object::{ObjectKey, build_upload_attributes, check_version_id, get_etag};
 use crate::request_body::store_body;
+use crate::write_order::WriteOrder;
 
 const MAX_DELETE_COUNT: usize = 1000;
 /// Concurrent mutations share log writes, so a DeleteObjects sends this many at once.
@@ -24,6 +25,7 @@ const DELETE_CONCURRENCY: usize = 64;
 
 pub(crate) async fn put_object(
     client: &Client,
+    order: &WriteOrder,
     mut request: S3Request<PutObjectInput>,
 ) -> S3Result<S3Response<PutObjectOutput>> {
     let body = request.input.body.take();
@@ -32,9 +34,9 @@ pub(crate) async fn put_object(
         Some(0) | None => ObjectKey::parse(&input.bucket, &input.key)?,
         Some(_) => ObjectKey::parse_file(&input.bucket, &input.key)?,
     };
-    let (content, checksum) = store_body(client, &key.path.volume, &request, body).await?;
     let mut write =
-        ConditionalWrite::new(client, &key, Precondition::from_headers(&request.headers)?);
+        ConditionalWrite::new(client, order, &key, Precondition::from_headers(&request.headers)?);
+    let (content, checksum) = store_body(client, &key.path.volume, &request, body).await?;
     let attributes = build_upload_attributes(&request.headers);
     let entry = if key.is_directory && content.length() == 0 {
         put_marker(&mut write, &attributes).await?
@@ -49,10 +51,11 @@ pub(crate) async fn put_object(
 /// As in S3, the removal of a missing object succeeds, unless it has a condition.
 async fn remove_object(
     client: &Client,
+    order: &WriteOrder,
     key: &ObjectKey,
     precondition: Precondition,
 ) -> S3Result<()> {
-    let mut write = ConditionalWrite::new(client, key, precondition);
+    let mut write = ConditionalWrite::new(client, order, key, precondition);
     loop {
         let condition = write.resolve_condition().await?;
         // A directory that is no object stays: a mount may have a new file in it.
@@ -72,17 +75,19 @@ async fn remove_object(
 
 pub(crate) async fn delete_object(
     client: &Client,
+    order: &WriteOrder,
     request: S3Request<DeleteObjectInput>,
 ) -> S3Result<S3Response<DeleteObjectOutput>> {
     let input = request.input;
     check_version_id(input.version_id.as_deref())?;
     let key = ObjectKey::parse(&input.bucket, &input.key)?;
-    remove_object(client, &key, Precondition::from_headers(&request.headers)?).await?;
+    remove_object(client, order, &key, Precondition::from_headers(&request.headers)?).await?;
     Ok(S3Response::new(DeleteObjectOutput::default()))
 }
 
 async fn remove_listed_object(
     client: &Client,
+    order: &WriteOrder,
     bucket: &str,
     object: &ObjectIdentifier,
 ) -> S3Result<()> {
@@ -92,11 +97,13 @@ async fn remove_listed_object(
     check_version_id(object.version_id.as_deref())?;
     let key = ObjectKey::parse(bucket, &object.key)?;
     let if_match = object.e_tag.clone().map(|etag| ETagList(vec![ETagCondition::ETag(etag)]));
-    remove_object(client, &key, if_match.map_or(Precondition::None, Precondition::IfMatch)).await
+    remove_object(client, order, &key, if_match.map_or(Precondition::None, Precondition::IfMatch))
+        .await
 }
 
 pub(crate) async fn delete_objects(
     client: &Client,
+    order: &WriteOrder,
     request: S3Request<DeleteObjectsInput>,
 ) -> S3Result<S3Response<DeleteObjectsOutput>> {
     let DeleteObjectsInput { bucket, delete, .. } = request.input;
@@ -110,7 +117,7 @@ pub(crate) async fn delete_objects(
     check_bucket(client, &bucket).await?;
     let bucket = &bucket;
     let removals = stream::iter(delete.objects).map(|object| async move {
-        let result = remove_listed_object(client, bucket, &object).await;
+        let result = remove_listed_object(client, order, bucket, &object).await;
         (object.key, result)
     });
     let mut results = removals.buffered(DELETE_CONCURRENCY);

@@ -13,7 +13,7 @@ use futures::future::RemoteHandle;
 use futures::{FutureExt, SinkExt, Stream, StreamExt, TryStreamExt, stream};
 use heronfs_proto::admin::COPY_HISTOGRAM_BUCKETS;
 use heronfs_proto::control::Holder;
-use heronfs_proto::index::Entry;
+use heronfs_proto::index::{BlobStatus, Entry, MAX_BATCH_LENGTH, Query, Reply};
 use heronfs_proto::path::RemotePath;
 use heronfs_proto::{ChunkBitmap, ChunkId, Hash, MIN_COPIES, SegmentId};
 
@@ -21,6 +21,7 @@ pub use self::copy_cache::CopyCache;
 pub use self::copy_counter::CopyCounter;
 use self::copy_counter::{ConfirmedCopies, has_minimum};
 use self::listing::{Batch, PARTS_PER_BATCH};
+use crate::error::expect_reply;
 use crate::sequence::{Copies, list_file_chunks};
 use crate::{Client, ErrorKind, Result};
 
@@ -231,7 +232,12 @@ async fn check_batch(
             // At the root, the version is found even if the file was renamed.
             let root = RemotePath::from_volume(file.path.volume.clone());
             match client.stat_version(&root, Some(file.entry.version)).await {
-                Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+                // The number belongs to one snapshot, and others may still have the file.
+                Err(error) if error.kind() == ErrorKind::NotFound => {
+                    let is_kept = file.entry.version.is_in_snapshot()
+                        && has_live_blobs(client, &file).await?;
+                    Ok(is_kept.then_some((file, None)))
+                }
                 result => result.map(|entry| Some((file, Some(entry.blobs)))),
             }
         });
@@ -244,6 +250,17 @@ async fn check_batch(
         }
     }
     Ok(results)
+}
+
+async fn has_live_blobs(client: &Client, file: &FileHealth) -> Result<bool> {
+    for blobs in file.entry.blobs.chunks(MAX_BATCH_LENGTH) {
+        let query = Query::GetBlobStatuses(blobs.iter().map(|blob| blob.blob_id).collect());
+        let reply = client.query(&file.path.volume, query).await?;
+        if expect_reply!(reply, Reply::BlobStatuses(it) => it)?.contains(&BlobStatus::Dead) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 async fn count_file_copies(

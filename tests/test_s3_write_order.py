@@ -1,4 +1,4 @@
-"""Expected failures of the order of an S3 endpoint's writes."""
+"""The order of an S3 endpoint's writes."""
 
 import os
 import select
@@ -9,10 +9,8 @@ from urllib.parse import urlsplit
 from local_cluster import TIMEOUT_S, start_cluster
 from mount_helpers import MIB
 from s3_helpers import BUCKET, send_request, sign_headers
-from test_known_issues import check_equal, expect_failure
 
 
-@expect_failure(reason="only the close of its connection cancels an earlier write")
 def test_put_without_a_response_does_not_replace_a_later_write(tmp_path):
     with (
         start_cluster(tmp_path, 3, HERONFS_BANDWIDTH_LIMIT="1MB") as cluster,
@@ -27,4 +25,4 @@ def test_put_without_a_response_does_not_replace_a_later_write(tmp_path):
         is_answered = select.select([connection.sock], [], [], 0)[0]
         status = connection.getresponse().status
         assert not (is_answered and status == 200), "the first write has ended before the second"
-        check_equal(cluster.get_entry(path)["size"], 0)
+        assert (status, cluster.get_entry(path)["size"]) == (503, 0)
