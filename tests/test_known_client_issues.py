@@ -26,7 +26,7 @@ from local_cluster import (
 )
 from mount_helpers import MIB
 from s3_helpers import BUCKET, sign_headers
-from test_known_issues import check_equal, expect_failure
+from test_known_issues import check_equal
 
 PAGE_LENGTH = 1000
 # `http.client` of CPython 3.13.16 fails at this many interim responses.
@@ -116,7 +116,6 @@ def test_copy_has_a_directory_that_is_moved_within_its_source(cluster, prefix, t
     raise AssertionError("no copy was stopped before its last page")
 
 
-@expect_failure(reason="the commit has the mode from before the start of the command")
 def test_put_of_a_command_keeps_a_mode_that_is_set_while_it_runs(cluster, directory):
     directory.write_remote("file", b"old")
     script = 'chmod 600 "$0" && echo secret'
