@@ -191,6 +191,8 @@ def test_commands_of_the_user_unit_notify_once_the_mount_is_usable(cluster, tmp_
         with cluster.start(*arguments, NOTIFY_SOCKET=str(tmp_path / "notify")) as daemon:
             assert manager.recv(256).startswith(b"READY=1\n")
             assert "data" in os.listdir(tmp_path / "heronfs")
+            [watchdog_id] = map(int, list_children(daemon.pid))
+            assert os.getpgid(watchdog_id) == watchdog_id
     assert (daemon.returncode, (tmp_path / "heronfs").is_mount()) == (0, False)
     assert (tmp_path / "heronfs").stat().st_mode & 0o222 == 0
 

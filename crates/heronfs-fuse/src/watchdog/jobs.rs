@@ -188,9 +188,13 @@ fn run_task(invalidator: &Invalidator, task: Task) -> bool {
             true
         }
         Task::ProbeRaiseLength { inode_number, path } => {
-            probe_length_change(path.as_ref(), |length| {
+            let is_raised = probe_length_change(path.as_ref(), |length| {
                 invalidator.store_last_byte(inode_number, length)
-            })
+            });
+            // Until the mount is ready, an automounter lets only its own process group reach it. In a
+            // group of its own, the watchdog is not stopped by the terminal's Ctrl-Z.
+            let _ = rustix::process::setpgid(None, None);
+            is_raised
         }
         Task::RefreshAttributes { path } => refresh_attributes(path.as_ref()),
         Task::LookUpDirectory { path } => look_up_directory(path.as_ref()),

@@ -143,8 +143,7 @@ impl Watchdog {
         arguments: &[OsString],
     ) -> io::Result<Command> {
         let mut command = Command::new("/proc/self/exe");
-        // In a process group of its own, it is not stopped by the terminal's Ctrl-Z.
-        command.arg0("heronfs").args(arguments).process_group(0).current_dir("/").env_clear();
+        command.arg0("heronfs").args(arguments).current_dir("/").env_clear();
         command.env(GENERATION_VARIABLE, "0");
         command.stdin(self.watchdog_end.try_clone()?).stdout(clone_device(device)?);
         Ok(command)
@@ -200,6 +199,8 @@ pub(crate) async fn supervise_watchdog(
         tracing::warn!(?status, "restarting the watchdog process");
         let _ = child.start_kill();
         tokio::spawn(async move { child.wait().await });
+        // The first watchdog leaves the daemon's process group by itself, after its probe.
+        command.process_group(0);
         command.env(GENERATION_VARIABLE, watchdog.begin_generation().to_string());
         child = watchdog.spawn_process(&mut command)?;
         on_restart();
