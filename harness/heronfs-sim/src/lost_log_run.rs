@@ -147,17 +147,20 @@ impl Run {
             self.wait_up_to(20 * SECOND);
             self.apply_to_each(others, Simulation::start_peer);
             self.simulation.advance_time(30 * SECOND);
-            self.resolve_conflict(&voters[..restored_count]);
-            if self.simulation.list_voters(self.group()).iter().any(|id| !voters.contains(id)) {
+            // Holders ignore the epoch of images that are older than a forced recovery.
+            if self.resolve_conflict(&voters[..restored_count])
+                || self.simulation.list_voters(self.group()).iter().any(|id| !voters.contains(id))
+            {
                 break;
             }
         }
     }
 
     /// If a voter with the lost log has stopped the index, selects the log of `restored_voters`.
-    fn resolve_conflict(&mut self, restored_voters: &[HostId]) {
+    /// Returns whether it has forced a recovery.
+    fn resolve_conflict(&mut self, restored_voters: &[HostId]) -> bool {
         if self.simulation.find_leader(self.group()).is_some() {
-            return;
+            return false;
         }
         let mut others = self.simulation.list_voters(self.group());
         others.retain(|host_id| !restored_voters.contains(host_id));
@@ -167,6 +170,7 @@ impl Run {
         self.simulation.force_recovery(client, restored_voters[0], self.group());
         self.apply_to_each(&others, Simulation::start_peer);
         self.simulation.advance_time(30 * SECOND);
+        true
     }
 
     /// The minority shares chunks and commits a pending upload, and the majority declares them dead.
