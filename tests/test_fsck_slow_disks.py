@@ -5,6 +5,7 @@ import os
 import struct
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -64,6 +65,18 @@ def test_holders_with_hung_disks_are_not_awaited(cluster):
 def test_silent_holder_is_not_counted(cluster):
     with pause_processes(cluster.list_peer_process_ids()[:1]):
         assert run_fsck(cluster, "/data/tree")[0] == {"2": FILE_COUNT}
+
+
+def test_holders_that_are_silent_one_at_a_time_are_counted(cluster):
+    set_read_delay(cluster, SLOW_READ_MS // FILE_COUNT)
+    with ThreadPoolExecutor() as executor:
+        result = executor.submit(run_fsck, cluster, "/data/tree")
+        # Each round of calls takes SLOW_READ_MS, and one holder misses a probe in it.
+        for process_id in cluster.list_peer_process_ids()[:2]:
+            time.sleep(0.7)
+            with pause_processes([process_id]):
+                time.sleep(4)
+        assert result.result()[0] == {"3": FILE_COUNT}
 
 
 def test_repeated_put_stores_nothing_again_on_slow_disks(cluster, tmp_path):

@@ -37,6 +37,8 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_CONCURRENT_SEGMENTS: usize = 256;
 /// A peer whose call fails sooner, as with a refused connection, is simply asked each time.
 const MIN_SILENCE: Duration = Duration::from_millis(250);
+/// The bound on the rounds in which the holders of a segment with too few copies are asked.
+const MAX_ROUND_COUNT: usize = 6;
 
 /// The chunks that each holder of each segment has confirmed.
 pub(super) type ConfirmedCopies = BTreeMap<SegmentId, Vec<(PeerId, ChunkBitmap)>>;
@@ -142,20 +144,32 @@ impl CopyCounter {
     }
 
     /// A retry merges several views, so that a stale one hides no holder. Missing copies may be in
-    /// another part of a split ring.
+    /// another part of a split ring. On a slow link, one round can span the absences of several
+    /// holders, so further rounds follow while a holder that did not answer has returned.
     async fn check_group(&self, group: Vec<(SegmentId, ChunkBitmap)>) -> Result<ConfirmedCopies> {
         let _permits = self.0.segment_permits.acquire_many(group.len() as u32).await;
         let mut hashes = self.fetch_hashes(&group).await?;
-        let mut copies = self.ask_holders(&hashes, 1).await?;
-        for (segment_id, chunks) in group {
-            if has_minimum(&copies, segment_id, chunks) {
-                hashes.remove(&segment_id);
-            } else {
-                copies.remove(&segment_id);
+        let mut copies = ConfirmedCopies::new();
+        for round in 0..MAX_ROUND_COUNT {
+            let retry_count = if round == 0 { 1 } else { EVERY_SEED_RETRY_COUNT };
+            let failed_holders = self.ask_holders(&hashes, retry_count, &mut copies).await?;
+            for &(segment_id, chunks) in &group {
+                if has_minimum(&copies, segment_id, chunks) {
+                    hashes.remove(&segment_id);
+                }
+            }
+            if hashes.is_empty() || round > 0 && !self.has_returned_holder(failed_holders).await {
+                break;
             }
         }
-        copies.append(&mut self.ask_holders(&hashes, EVERY_SEED_RETRY_COUNT).await?);
         Ok(copies)
+    }
+
+    /// Returns whether one of `holders` is not known as silent, and answers a probe.
+    async fn has_returned_holder(&self, mut holders: Vec<Contact>) -> bool {
+        holders.retain(|holder| !self.0.silent_peers.lock().contains(holder));
+        let results = join_all(holders.iter().map(|&it| send_probe(self.client(), it))).await;
+        results.iter().any(|result| matches!(result, CallResult::Reply(_)))
     }
 
     /// Returns the index's hashes for each segment of `group`, without those of dead blobs.
@@ -188,11 +202,13 @@ impl CopyCounter {
         Ok(segments)
     }
 
+    /// Adds the confirmed chunks to `copies`, and returns the holders that did not answer.
     async fn ask_holders(
         &self,
         hashes: &BTreeMap<SegmentId, SegmentHashes>,
         retry_count: u32,
-    ) -> Result<ConfirmedCopies> {
+        copies: &mut ConfirmedCopies,
+    ) -> Result<Vec<Contact>> {
         let lookups = hashes.keys().map(|&id| self.client().look_up_holders(id, retry_count));
         let mut questions = BTreeMap::<Contact, Vec<_>>::new();
         for ((&segment_id, hashes), holders) in hashes.iter().zip(try_join_all(lookups).await?) {
@@ -201,13 +217,20 @@ impl CopyCounter {
             }
         }
         let calls = questions.iter().map(|(&holder, segments)| self.ask_holder(holder, segments));
-        let mut copies = ConfirmedCopies::new();
+        let mut failed_holders = Vec::new();
         for ((holder, segments), bitmaps) in questions.iter().zip(join_all(calls).await) {
+            if bitmaps.is_empty() {
+                failed_holders.push(*holder);
+            }
             for ((segment_id, _), held) in segments.iter().zip(bitmaps) {
-                copies.entry(*segment_id).or_default().push((holder.peer_id, held));
+                let segment_copies = copies.entry(*segment_id).or_default();
+                match segment_copies.iter_mut().find(|(peer_id, _)| *peer_id == holder.peer_id) {
+                    Some((_, confirmed)) => *confirmed = held,
+                    None => segment_copies.push((holder.peer_id, held)),
+                }
             }
         }
-        Ok(copies)
+        Ok(failed_holders)
     }
 
     /// Returns the confirmed chunks of each of `segments`, or nothing after a failure.
@@ -292,7 +315,10 @@ async fn request_copies(client: Client, holder: Contact, request: Request) -> Ca
 
 /// Returns whether a call without segments gets a reply within [`PEER_TIMEOUT`], or fails immediately.
 async fn probe_holder(client: &Client, holder: Contact) -> bool {
+    !matches!(send_probe(client, holder).await, CallResult::DelayedFailure)
+}
+
+async fn send_probe(client: &Client, holder: Contact) -> CallResult {
     let call = request_copies(client.clone(), holder, Request::CompareCopies(Vec::new()));
-    let result = timeout(PEER_TIMEOUT, call).await;
-    matches!(result, Ok(CallResult::Reply(_) | CallResult::ImmediateFailure))
+    timeout(PEER_TIMEOUT, call).await.unwrap_or(CallResult::DelayedFailure)
 }
