@@ -174,7 +174,6 @@ def restart_peers(cluster: Cluster) -> Iterator[list[subprocess.Popen]]:
         yield peers
 
 
-@expect_failure(reason="a discarded database with the log of any group replaces the earlier one")
 def test_second_discard_keeps_the_only_copy_of_another_index(tmp_path):
     export_path, identity_path = tmp_path / "root.age", tmp_path / "identity"
     identity_path.write_text(EXPORT_IDENTITY + "\n")

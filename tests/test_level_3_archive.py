@@ -3,6 +3,8 @@
 import json
 import os
 import tarfile
+from contextlib import ExitStack
+from pathlib import Path
 
 import pytest
 
@@ -11,6 +13,7 @@ from write_cluster_archive import build_content, connect_s3, describe_objects
 from write_level_3_archive import (
     ARCHIVE_PATH,
     ENROLLED_PEERS,
+    EXPORTS,
     PEER_COUNT,
     hash_content,
 )
@@ -57,6 +60,26 @@ def test_crashed_cluster_opens_whole_before_and_after_its_finalization(directory
         cluster.run("fsck")
         cluster.run("snapshot", "restore", "/data/tree", "first")
         assert cluster.run("cat", "/data/tree/small-0").stdout == build_content("small 0", 500)
+
+
+def test_archived_exports_restore_the_lost_indexes(directory):
+    with start_cluster(directory, PEER_COUNT) as cluster:
+        cluster.run("upgrade", "finalize")
+        peer_commands = [
+            Path(f"/proc/{process_id}/cmdline").read_text().split("\0")[1:-1]
+            for process_id in cluster.list_peer_process_ids()
+        ]
+    for path in directory.glob("peers/*/data/index.*"):
+        path.unlink()
+    with ExitStack() as stack:
+        for arguments in peer_commands:
+            credential = str(directory / "credentials" / "peer.pem")
+            peer = stack.enter_context(cluster.start(*arguments, HERONFS_CREDENTIAL=credential))
+            stack.callback(peer.kill)
+        for volume, name in EXPORTS.items():
+            arguments = ("volume", "import", volume, directory / name)
+            cluster.run(*arguments, "--identity", directory / "key")
+        assert_recorded_outputs(cluster)
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="the archived spool is that of root")

@@ -24,7 +24,6 @@ const IDLE_FILE_COUNT: usize = 8;
 const FILL_END_DELAY: Duration = Duration::from_secs(4);
 /// Longer than the delay before any pull that an absence could start.
 const ABSENCE_DURATION: Duration = Duration::from_secs(4);
-const USAGE: i32 = 2;
 const UNAVAILABLE: i32 = 4;
 const DENIED: i32 = 6;
 
@@ -122,24 +121,18 @@ impl Fleet<'_> {
         assert_eq!(list_chunk_ids(), chunk_ids);
     }
 
-    /// Asserts that a client of release 0.2.0, `old`, sees the time of a directory's rename.
-    fn assert_rename_is_recorded(&self, old: &Path, new: &Path, name: &str) {
-        self.run(new, "mkdir /data/directory", &[]).expect_success();
+    /// Asserts that `old` reads a file of several segments in a directory that `new` renames to `name`.
+    fn assert_old_client_reads_new_file(&self, old: &Path, new: &Path, name: &str) {
+        let content = generate_content(name, 200 * CHUNK_BYTES);
+        let path = self.installed_program.with_file_name("large");
+        fs::write(&path, &content).unwrap();
+        let command_line = format!("put {} /data/directory/large", path.display());
+        self.run(new, &command_line, &[]).expect_success();
         self.run(new, &format!("mv /data/directory /data/{name}"), &[]).expect_success();
-        let entry = self.run(old, &format!("stat --json /data/{name}"), &[]).expect_json();
-        assert!(entry["metadata"]["heronfs-moved"].is_string(), "{entry}");
-    }
-
-    /// Writes a file of several segments, and returns it with the result of a read by `old`.
-    fn read_large_file(&self, old: &Path, new: &Path) -> (Vec<u8>, Finished) {
-        let (content, path) = (
-            generate_content("large", 200 * CHUNK_BYTES),
-            self.installed_program.with_file_name("large"),
-        );
-        std::fs::write(&path, &content).unwrap();
-        self.run(new, &format!("put {} /data/large", path.display()), &[]).expect_success();
-        assert!(self.run(new, "cat /data/large", &[]).expect_success() == content);
-        (content, self.run(old, "cat /data/large", &[]))
+        for program in [old, new] {
+            let read = self.run(program, &format!("cat /data/{name}/large"), &[]);
+            assert!(read.expect_success() == content);
+        }
     }
 
     /// If `is_imitation`, `new` has the additions of `tests/build_next_release.py`.
@@ -163,9 +156,7 @@ impl Fleet<'_> {
         if is_imitation {
             set_quota().expect_failure(DENIED, "heronfs upgrade finalize");
         } else {
-            self.assert_rename_is_recorded(old, new, "before");
-            let (content, old_read) = self.read_large_file(old, new);
-            assert!(old_read.expect_success() == content);
+            self.assert_old_client_reads_new_file(old, new, "before");
         }
         self.restart_peers(old, 0..PEER_COUNT);
         let status = get_status();
@@ -178,8 +169,7 @@ impl Fleet<'_> {
         assert_ne!(get_status()["feature_level"], status["feature_level"]);
         set_quota().expect_success();
         if !is_imitation {
-            self.assert_rename_is_recorded(old, new, "after");
-            self.read_large_file(old, new).1.expect_failure(USAGE, "upgrade the client");
+            self.assert_old_client_reads_new_file(old, new, "after");
         }
         let volume = self.run(old, "volume list --json", &[]).expect_json();
         assert_eq!(volume["quota_bytes"], 1_000_000_000_000_u64);
@@ -205,7 +195,7 @@ fn upgrade_rollback_and_finalization_fail_no_operation_and_repair_nothing() {
 }
 
 #[test]
-#[ignore = "needs HERONFS_PREVIOUS_BINARY, a build of release 0.2.0"]
+#[ignore = "needs HERONFS_PREVIOUS_BINARY, a build of release 0.3.0"]
 fn previous_release_is_upgraded_rolled_back_and_finalized_alike() {
     let previous_program = PathBuf::from(std::env::var_os("HERONFS_PREVIOUS_BINARY").unwrap());
     check_rolling_upgrade(&previous_program, Path::new(PROGRAM), false);
