@@ -1,12 +1,16 @@
 """Expected failures for known issues. Only `pytest.fail` is expected, so a failed setup fails."""
 
 import fcntl
+import os
+import select
+import signal
 import subprocess
 from functools import partial
+from pathlib import Path
 
 import pytest
 
-from local_cluster import start_cluster
+from local_cluster import Cluster, wait_until
 from mount_helpers import MIB
 from s3_helpers import BUCKET
 from test_s3_mapping import get_content_headers
@@ -45,14 +49,22 @@ def test_brotli_encoding_is_shown_for_a_file_without_an_etag(s3, directory, pref
     check_equal(get_content_headers(s3, f"{prefix}/file")["ContentEncoding"], "br")
 
 
-@expect_failure(reason="at feature level 1, a peer does not know that a root index exists")
+def list_bootstrap_process_ids(parent: subprocess.Popen) -> list[int]:
+    paths = Path(f"/proc/{parent.pid}/task").glob("*/children")
+    children = [int(word) for path in paths for word in path.read_text().split()]
+    return [it for it in children if "\0bootstrap\0" in Path(f"/proc/{it}/cmdline").read_text()]
+
+
 def test_bootstrap_without_its_genesis_record_founds_no_second_index_at_level_1(tmp_path):
     subprocess.run(["tar", "-xzf", ARCHIVE_PATH, "-C", tmp_path], check=True)
     index_paths = list(tmp_path.glob("peers/*/data/index*"))
     assert index_paths
     for path in [*index_paths, *tmp_path.rglob("*.genesis")]:
         path.unlink()
-    # `heronfs dev` runs `bootstrap`, and is ready only if that succeeds.
-    with pytest.raises(AssertionError, match="exited with"), start_cluster(tmp_path, 3) as cluster:
-        assert cluster.run("stat", "/data/file", check=False).returncode == 3
-        pytest.fail("a second index answers")
+    # `heronfs dev` runs `bootstrap`, which waits 120 s for the old index. A founding takes 2 s.
+    cluster = Cluster(tmp_path, {"PATH": os.environ["PATH"], "HOME": str(tmp_path)})
+    with cluster.start("dev", "--json", "--peers", 3, "--directory", tmp_path) as process:
+        assert not select.select([process.stdout], [], [], 10)[0], "a second index answers"
+        wait_until(lambda: list_bootstrap_process_ids(process), "bootstrap")
+        os.kill(*list_bootstrap_process_ids(process), signal.SIGKILL)
+    assert not list(tmp_path.rglob("*.genesis"))

@@ -236,6 +236,10 @@ def test_commands_restore_a_tree_before_finalization(tmp_path):
         cluster.run("put", "-", "/data/run/changed", input=b"bad")
         cluster.run("mv", "/data/run/renamed", "/data/run/other")
         result = cluster.run("restore", "-r", "/data/run", "--at", time, "--delete", check=False)
+        assert (result.returncode, b"upgrade finalize" in result.stderr) == (6, True)
+        assert cluster.run("cat", "/data/run/changed").stdout == b"bad"
+        cluster.run("upgrade", "finalize")
+        result = cluster.run("restore", "-r", "/data/run", "--at", time, "--delete", check=False)
         assert (result.returncode, b"cannot restore /data/run/other" in result.stderr) == (3, True)
         for name in "changed", "other":
             assert cluster.run("cat", f"/data/run/{name}").stdout == b"good"

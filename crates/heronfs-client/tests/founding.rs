@@ -89,7 +89,6 @@ async fn retirement_of_a_founder_completes_an_interrupted_creation() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the creation is incomplete")]
 async fn retirement_completes_a_creation_whose_founder_has_a_new_address() {
     assert_retirement_completes_creation(|founders| founders[2].address = founders[1].address)
         .await;

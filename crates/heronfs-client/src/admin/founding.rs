@@ -9,7 +9,7 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt};
 use heronfs_net::write_private_file;
-use heronfs_proto::admin::{PeerStatus, PeerSummary};
+use heronfs_proto::admin::PeerSummary;
 use heronfs_proto::consensus::{
     CANDIDATE_COUNT_PER_SIDE, GenesisRecord, GroupRequest, GroupResponse, MIN_VOTER_COUNT,
     TARGET_VOTER_COUNT, rank_founders, select_candidates,
@@ -55,8 +55,14 @@ impl Client {
         // A new index peer takes no level from a storage peer, so those are asked too.
         let mut swarm = self.look_up_index_swarm(RingKey::root_group()).await?;
         swarm.extend(self.look_up_swarm(RingKey::root_group()).await?);
-        let levels = self.request_levels(swarm, Request::GetFeatureLevels).await;
-        let is_founded = levels.iter().flatten().any(|levels| levels.finalized > FeatureLevel::MIN);
+        let client = self.with_timeout(PEER_TIMEOUT);
+        let (statuses, levels) = tokio::join!(
+            join_all(swarm.iter().map(|peer| client.get_peer_status(*peer))),
+            self.request_levels(swarm.clone(), Request::GetFeatureLevels)
+        );
+        // At level 1, only its chunks show that a cluster has had an index.
+        let is_founded = levels.iter().flatten().any(|levels| levels.finalized > FeatureLevel::MIN)
+            || statuses.iter().flatten().any(|status| status.chunk_count > 0);
         let founders =
             if is_founded { None } else { self.reserve_founders(volume_id, false).await? };
         let Some(voters) = founders else {
@@ -116,18 +122,31 @@ impl Client {
         }
     }
 
+    /// Returns whether `founder`, at its current address, can start a group.
+    async fn can_found_group(&self, founder: Contact) -> bool {
+        let mut status = self.get_peer_status(founder).await;
+        if status.is_err() {
+            status = self.get_peer_status(self.find_current_contact(founder).await).await;
+        }
+        status.is_ok_and(|it| !it.summary.is_retiring && it.issuer_name.is_none())
+    }
+
+    /// Returns `peer` with its new address, if the ring knows one.
+    async fn find_current_contact(&self, peer: Contact) -> Contact {
+        let swarm = self.look_up_swarm(peer.peer_id.ring_key()).await;
+        swarm.into_iter().flatten().find(|it| it.peer_id == peer.peer_id).unwrap_or(peer)
+    }
+
     /// Skips a volume with a founder that is silent, retiring or a storage peer. Its group might never
     /// start, and then block a retirement or a demotion.
     async fn try_complete_creations(&self, may_leave: impl Fn(PeerId) -> bool) -> Result<()> {
-        let can_found = |it: PeerStatus| !it.summary.is_retiring && it.issuer_name.is_none();
         let client = self.with_timeout(PEER_TIMEOUT.min(self.timeout()));
         for record in client.list_volumes().try_collect::<Vec<_>>().await? {
             if record.is_founded || !record.voters.iter().any(|it| may_leave(it.peer_id)) {
                 continue;
             }
-            let statuses =
-                join_all(record.voters.iter().map(|it| client.get_peer_status(*it))).await;
-            if statuses.into_iter().all(|status| status.is_ok_and(can_found)) {
+            let founders = record.voters.iter().map(|it| client.can_found_group(*it));
+            if !join_all(founders).await.contains(&false) {
                 self.complete_creation(record).await?;
             }
         }
@@ -338,12 +357,7 @@ impl Client {
                     return Ok(());
                 }
                 Err(error @ Error::Denied(_)) => return Err(error),
-                Err(_) => {
-                    // The peer may have a new address.
-                    let swarm = client.look_up_swarm(voter.peer_id.ring_key()).await;
-                    let mut peers = swarm.into_iter().flatten();
-                    voter = peers.find(|peer| peer.peer_id == voter.peer_id).unwrap_or(voter);
-                }
+                Err(_) => voter = client.find_current_contact(voter).await,
                 Ok(GroupResponse::AlreadyExists(_)) => has_conflict.store(true, Ordering::Relaxed),
                 Ok(_) => {}
             }

@@ -92,11 +92,10 @@ async fn restore_time(
             return tree.list_attribute_gaps(remote).last().map_or(Ok(()), |gap| Err(gap.into()));
         }
     }
-    let has_renames = client.has_feature_level(FeatureLevel::LEVEL_3).await?;
-    if !has_renames {
-        print_message(
-            "warning: until `upgrade finalize`, an entry that was moved out of the tree does not return",
-        );
+    if *recursive && !client.has_feature_level(FeatureLevel::LEVEL_3).await? {
+        let cause = "`restore -r` needs feature level 3, below which the index records no moves and no \
+                     changes of directories; run `heronfs upgrade finalize`, or restore single files";
+        return Err(Error::Denied(cause.to_owned()).into());
     }
     // An entry whose earlier version is unknown would look like a later one.
     let is_complete = tree.discarded_until.is_none() && tree.uncertain_paths.is_empty();
