@@ -85,7 +85,8 @@ def queue_commit(host: Host, descriptor: int) -> Iterator[None]:
 @needs_root
 @pytest.mark.parametrize("storing_process", ["main", "worker"])
 def test_marker_fails_if_a_full_disk_has_refused_the_stores(host, fill_disk, storing_process):
-    host.directory.write_remote("output", bytes(MIB))
+    """A writeback between two stores would end the job with `SIGBUS`, so it makes only one."""
+    host.directory.write_remote("output", b"a")
     with host.mount(timeout_s=30):
         fill_disk()
         with start_mapping_job(host.directory / "output", storing_process) as job:
@@ -97,7 +98,7 @@ def test_marker_fails_if_a_full_disk_has_refused_the_stores(host, fill_disk, sto
 
 @needs_root
 def test_sync_of_the_mount_point_fails_if_a_full_disk_refuses_the_stores(host, fill_disk):
-    host.directory.write_remote("output", bytes(MIB))
+    host.directory.write_remote("output", b"a")
     with host.mount(timeout_s=30):
         fill_disk()
         with start_mapping_job(host.directory / "output"):

@@ -7,4 +7,4 @@
 - **Fix:** the change [commits those stores itself](marker-precedes-forked-worker.md), and a release registers first. With only the former, 14 of 137 markers
   still came early.
 - **Cost:** none beyond that.
-- **Test:** `test_markers_follow_the_stores_of_many_short_jobs`, which fails only by chance, on such a kernel.
+- **Test:** `test_markers_follow_the_stores_of_many_short_jobs`, which fails only by chance, on such a kernel. It passed its one run without the fix.
