@@ -26,6 +26,10 @@ const MAX_TIMEOUT_COUNT: u32 = 6;
 const MAX_ABSENCE_COUNT: usize = 4096;
 /// Absences are expired and stored at this interval.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(30);
+/// An index easily answers one query of each of this many peers at once.
+const MAX_BURST_PEER_COUNT: usize = 100;
+/// The repairs that a departure causes are claimed within this time.
+const BURST_SECONDS: u32 = 60;
 
 /// One absent neighbor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -62,6 +66,8 @@ pub(crate) struct Absences {
     stored: BTreeSet<Absence>,
     /// The last time at which a long mass absence was seen.
     long_absence_time: Option<u32>,
+    /// The start of the latest absence, in a cluster of over [`MAX_BURST_PEER_COUNT`] peers.
+    last_departure_time: Option<u32>,
 }
 
 impl Absences {
@@ -78,6 +84,7 @@ impl Absences {
             absences: config.former_neighbor_ids.iter().map(describe_peer).collect(),
             stored: BTreeSet::new(),
             long_absence_time: None,
+            last_departure_time: None,
         }
     }
 
@@ -122,6 +129,9 @@ impl Absences {
         if !std::mem::take(&mut self.is_changed) {
             return;
         }
+        let is_large = view.estimate_peer_count() > MAX_BURST_PEER_COUNT;
+        self.last_departure_time =
+            self.absences.values().map(|it| it.since).max().filter(|_| is_large);
         self.is_mass_absence = self.has_absent_share(time, view, 0, ABSENT_DIVISOR);
         if self.has_absent_share(time, view, self.get_long_seconds(), LONG_ABSENT_DIVISOR) {
             self.long_absence_time = Some(time);
@@ -133,6 +143,12 @@ impl Absences {
         let is_recent = |it| time.abs_diff(it) <= self.get_long_seconds();
         time.saturating_sub(since) < self.get_max_seconds()
             && (self.is_mass_absence || self.long_absence_time.is_some_and(is_recent))
+    }
+
+    /// Returns whether the repairs that start at `time` may be those of a loss that a large cluster has
+    /// in every neighborhood.
+    pub fn may_be_repair_burst(&self, time: u32) -> bool {
+        self.last_departure_time.is_some_and(|since| time.abs_diff(since) < BURST_SECONDS)
     }
 
     /// Counts the absent peers that are at most `distance` from `key`.

@@ -161,6 +161,7 @@ impl ReplicaControl {
             !pull.source_ids.iter().any(|id| holder_ids.contains(id))
                 || holder_ids.len() > 1 && now - pull.start_time >= MAX_PULL_AGE
         });
+        let may_be_burst = self.absences.may_be_repair_burst(self.get_unix_seconds(now));
         let groups = if plan.claimed == 0 { Vec::new() } else { self.group_claims(index, plan) };
         let state = &mut self.table[index].activity_mut().pull;
         state.plan = plan;
@@ -181,7 +182,8 @@ impl ReplicaControl {
         }
         if !state.has_claim() {
             state.times = None;
-        } else if state.times.is_none() && (plan.repairs == 0 || has_other_repairs) {
+        } else if state.times.is_none() && (plan.repairs == 0 || has_other_repairs || may_be_burst)
+        {
             // Moves, and the repairs after a mass loss, start together and would overload the voters.
             state.times = Some((now, now));
         } else if state.times.is_none() {

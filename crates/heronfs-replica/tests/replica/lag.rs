@@ -91,3 +91,18 @@ fn competing_claimant_hears_at_once_of_the_copies_of_a_peer_whose_timers_are_lat
         assert_eq!(cluster.peers[2].pulls.len(), 0, "seed {seed}");
     }
 }
+
+#[test]
+fn loss_of_many_peers_of_a_large_cluster_causes_no_burst_of_status_queries() {
+    let mut cluster = Cluster::new(3, 200);
+    for segment_id in (0..400).map(create_segment_id) {
+        cluster.insert_segment(segment_id, 3);
+    }
+    cluster.start_all();
+    cluster.advance_time(seconds(300));
+    cluster.checked_blob_count = 0;
+    cluster.stop_peers(0..40);
+    cluster.advance_time(seconds(2));
+    assert!(cluster.pull_count >= 100, "only {} pulls", cluster.pull_count);
+    assert!(cluster.checked_blob_count <= 20, "{} blob checks", cluster.checked_blob_count);
+}
