@@ -5,11 +5,13 @@ use std::ops::Range;
 use std::time::Duration;
 
 use heronfs_proto::consensus::{
-    AcceptedWrites, Availability, ConsensusMessage, DiskState, GroupResponse, MemberId, MessageBody,
+    AcceptedWrites, Availability, ConsensusMessage, DiskState, GroupResponse, MemberId,
+    MessageBody, RelayedBody,
 };
 use heronfs_proto::control::Response;
 use heronfs_proto::index::UnixTime;
 use heronfs_proto::{BootTime, Contact, FeatureLevel, PeerId, VolumeId};
+use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -99,6 +101,8 @@ pub(crate) struct Sender {
     pub(crate) disk: DiskState,
     pub(crate) availability: Availability,
     pub(crate) wall_time: Option<UnixTime>,
+    /// The peer that has passed the message on.
+    pub(crate) relay: Option<Contact>,
 }
 
 /// The [`Host`] as seen by one group during one call.
@@ -140,6 +144,9 @@ impl<'a> Context<'a> {
     }
 
     pub(crate) fn send(&mut self, to: Contact, body: MessageBody) {
+        // The timestamps of a relayed message would pass for those of the relay.
+        let has_timestamps =
+            to.peer_id != self.local.peer_id && !matches!(body, MessageBody::Relay { .. });
         let message = ConsensusMessage {
             group_id: self.group_id,
             sender_id: self.member_id,
@@ -149,7 +156,7 @@ impl<'a> Context<'a> {
             ancestry: if body.needs_ancestry() { self.ancestry.0.to_vec() } else { Vec::new() },
             body: Box::new(body),
             wall_time: Some(self.host.wall_time),
-            timestamps: (to.peer_id != self.local.peer_id)
+            timestamps: has_timestamps
                 .then(|| self.host.round_trips.build_timestamps(self.now, to.peer_id)),
             epochs: self.epochs.clone(),
         };
@@ -158,6 +165,29 @@ impl<'a> Context<'a> {
         } else {
             self.host.outputs.push_back(IndexOutput::Send { to, message });
         }
+    }
+
+    /// Sends `body` to `target` through a random other peer of `relays`, if there is one.
+    pub(crate) fn send_through_any(
+        &mut self,
+        relays: &[Contact],
+        target: Contact,
+        body: RelayedBody,
+    ) {
+        let origin = self.local.peer_id;
+        let relays =
+            relays.iter().filter(|it| it.peer_id != target.peer_id && target.peer_id != origin);
+        if let Some(&relay) = relays.choose(&mut self.host.random) {
+            self.send(relay, MessageBody::Relay { origin, relay, target, body });
+        }
+    }
+
+    /// Sends `body` to `recipient`, and also through the relay of its request.
+    pub(crate) fn send_reply(&mut self, recipient: Sender, body: RelayedBody) {
+        if let Some(relay) = recipient.relay {
+            self.send_through_any(&[relay], recipient.contact, body.clone());
+        }
+        self.send(recipient.contact, body.into());
     }
 
     pub(crate) fn get_disk_state(&self) -> DiskState {

@@ -285,7 +285,7 @@ impl Database {
 
     /// Starts the queued operations that can run.
     pub(crate) fn start_jobs(&mut self, now: BootTime) {
-        if let Some((handle, _)) = self.handle.get() {
+        if let Some(handle) = self.handle.get() {
             self.jobs.get_mut().start_jobs(now, handle);
         }
     }
@@ -297,7 +297,7 @@ impl Database {
         if backend.get_length() > (CACHE_BYTES as u64).max(COMPACTION_RATIO * *deleted_bytes) {
             self.is_compaction_due = false;
         } else if self.jobs.get_mut().is_idle() && self.begin_final_checkpoint() {
-            self.jobs.get_mut().start_compaction(now, &handle, &backend);
+            self.jobs.get_mut().start_compaction(now, &(handle, backend));
             (self.is_compaction_due, *deleted_bytes) = (false, 0);
         }
     }
@@ -368,6 +368,39 @@ mod tests {
             let table = open_if_exists(&database.open().unwrap(), TABLE).unwrap();
             let row_count = table.map_or(0, |table| table.len().unwrap());
             assert_eq!(row_count, if is_consistent { 2 } else { 0 }, "{has_job_run}");
+        }
+    }
+
+    #[test]
+    fn read_job_leaves_the_thread_of_the_service_while_a_write_can_block() {
+        const TABLE: TableDefinition<u64, &[u8]> = TableDefinition::new("rows");
+        thread_local!(static IS_BLOCKING: Cell<bool> = const { Cell::new(false) });
+        let directory = tempfile::tempdir().unwrap();
+        let storage = crate::FileStorage::new(directory.path().join("index.redb"));
+        let mut database = Database::new(Box::new(storage.with_blocking_hook(|operation| {
+            let was_blocking = IS_BLOCKING.replace(true);
+            operation();
+            IS_BLOCKING.set(was_blocking);
+        })));
+        let run_jobs = |database: &mut Database| {
+            database.start_jobs(BootTime::ZERO);
+            let input = database.take_job().unwrap().run();
+            let crate::IndexInput::DatabaseJobFinished(number) = input else { panic!("{input:?}") };
+            database.finish_job(BootTime::ZERO, number).unwrap();
+        };
+        // No disk job runs, as if the disk had stalled.
+        for (row_count, expected) in [(1, false), (14_000, true)] {
+            let insert_rows = move |transaction: &WriteTransaction| {
+                let mut table = transaction.open_table(TABLE)?;
+                (0..row_count).try_for_each(|key| table.insert(key, &[1; 3000][..]).map(drop))?;
+                Ok(())
+            };
+            database.write(insert_rows).unwrap();
+            database.jobs.get_mut().push_checkpoint(None);
+            run_jobs(&mut database);
+            let is_blocking = database.read(None, |_| Ok(IS_BLOCKING.get()));
+            run_jobs(&mut database);
+            assert_eq!(is_blocking.take_value(), Some(expected), "{row_count} rows");
         }
     }
 

@@ -312,7 +312,9 @@ impl Group {
         let (now, instance) = (context.now, self.instance.as_ref());
         let store = instance.map_or(&self.idle_store, |instance| instance.node.store());
         let describe_wait = || self.recovery.as_ref()?.describe_wait(now, store);
-        self.requests.process_pending(context, instance, describe_wait);
+        let recovery = self.recovery.as_ref().filter(|_| self.get_leader(now).is_none());
+        let minority_start = recovery.and_then(Recovery::get_minority_start);
+        self.requests.process_pending(context, instance, minority_start, describe_wait);
         self.advance_recovery(context)?;
         self.advance_deletion_checks(context.host);
         self.update_hosting(context);

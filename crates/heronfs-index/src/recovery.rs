@@ -12,11 +12,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use heronfs_proto::consensus::{
-    Configuration, Generation, GroupResponse, LogPosition, MemberState, MessageBody,
+    Configuration, Generation, GroupResponse, LogPosition, MemberState, MessageBody, RelayedBody,
 };
 use heronfs_proto::control::Response;
 use heronfs_proto::index::UnixTime;
-use heronfs_proto::{BootTime, Contact, PeerId, RingKey};
+use heronfs_proto::{BootTime, Contact, FeatureLevel, PeerId, RingKey, mix_hash};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
@@ -33,7 +33,8 @@ use crate::store::Store;
 const POLL_INTERVAL: Range<Duration> = Duration::from_millis(200)..Duration::from_secs(2);
 /// The interval between lookups of the peers' addresses, as a multiple of the poll interval.
 const LOOKUP_INTERVAL_FACTOR: u32 = 2;
-/// Each lookup also asks for the address of one voter that has not reported for this long.
+/// Each lookup also asks for the address of one voter that has not reported for this long, and each poll
+/// also goes to such voters through another peer.
 const ADDRESS_LOOKUP_DELAY: Duration = Duration::from_secs(5);
 /// A report counts for this long.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -79,6 +80,8 @@ struct Report {
     time: BootTime,
     /// When this incarnation first reported.
     first_time: BootTime,
+    /// When the peer last reported without a relay.
+    direct_time: Option<BootTime>,
 }
 
 impl Report {
@@ -108,6 +111,8 @@ pub(crate) struct Recovery {
     reports: BTreeMap<PeerId, Report>,
     /// Whether the reports are no quorum, and name no leader.
     lacks_quorum: bool,
+    /// Whether they are not even from a majority of the voters.
+    is_in_minority: bool,
     /// The latest time at which the volume is known not to have been deleted.
     confirmation_time: Option<BootTime>,
     next_confirmation: BootTime,
@@ -138,6 +143,7 @@ impl Recovery {
             hints: BTreeMap::new(),
             reports: BTreeMap::new(),
             lacks_quorum: false,
+            is_in_minority: false,
             confirmation_time: None,
             next_confirmation: now,
             quorum_since: None,
@@ -166,6 +172,11 @@ impl Recovery {
         }
         (self.forced, self.forced_at) = (Some((token, host.now)), time);
         (self.next_poll, self.next_lookup) = (host.now, host.now);
+    }
+
+    /// Returns the start of the search, if it has reached neither a leader nor a majority of the voters.
+    pub(crate) fn get_minority_start(&self) -> Option<BootTime> {
+        self.is_in_minority.then_some(self.start)
     }
 
     pub(crate) fn is_forced(&self) -> bool {
@@ -256,7 +267,10 @@ impl Recovery {
         }
         if self.hints.contains_key(&peer_id) {
             let first_time = first_time.unwrap_or(now);
-            self.reports.insert(peer_id, Report { sender, state, time: now, first_time });
+            let direct_time =
+                sender.relay.map_or(Some(now), |_| previous.and_then(|it| it.direct_time));
+            self.reports
+                .insert(peer_id, Report { sender, state, time: now, first_time, direct_time });
         }
     }
 
@@ -333,16 +347,23 @@ impl Recovery {
                 disk: context.get_disk_state(),
                 availability: context.host.availability,
                 wall_time: None,
+                relay: None,
             };
             self.reports.insert(
                 own.contact.peer_id,
-                Report { sender: own, state: own_state, time: context.now, first_time: self.start },
+                Report {
+                    sender: own,
+                    state: own_state,
+                    time: context.now,
+                    first_time: self.start,
+                    direct_time: Some(context.now),
+                },
             );
             self.attempt = self.consider_attempt(context, configuration, position);
         }
         let sync_latency = self.get_sync_latency(context, configuration);
         let attempt = self.attempt.as_mut()?;
-        match attempt.poll_status(context, store, sync_latency) {
+        match attempt.poll_status(context, store, sync_latency, self.delay) {
             AttemptStatus::Running => None,
             AttemptStatus::Failed => {
                 self.earliest_attempt = self.earliest_attempt.max(context.draw_deadline(BACKOFF));
@@ -374,7 +395,7 @@ impl Recovery {
         } else {
             ((context.now - self.start) / 4).clamp(POLL_INTERVAL.start, POLL_INTERVAL.end)
         };
-        let interval = interval + self.delay / 2;
+        let interval = interval + self.delay;
         if context.poll_interval(&mut self.next_lookup, interval * LOOKUP_INTERVAL_FACTOR) {
             context.find_peers();
             self.find_silent_voter(context, configuration);
@@ -387,7 +408,46 @@ impl Recovery {
             for contact in self.hints.values().filter(|contact| contact.peer_id != local_id) {
                 context.send(*contact, MessageBody::Poll(own_state.clone()));
             }
+            let relays = self.list_relays(context, configuration, own_state);
+            for contact in self.hints.values().filter(|it| is_counted(configuration, **it)) {
+                let direct_time = self.reports.get(&contact.peer_id).and_then(|it| it.direct_time);
+                if context.now - direct_time.unwrap_or(self.start) >= ADDRESS_LOOKUP_DELAY {
+                    context.send_through_any(
+                        &relays,
+                        *contact,
+                        RelayedBody::Poll(own_state.clone()),
+                    );
+                }
+            }
         }
+    }
+
+    /// Returns the other voters that report directly, if a generation that this peer founds could commit
+    /// with them. A leader needs no relay, and a forced recovery must keep only voters that it reaches.
+    /// While messages are slow, overload explains a silence, and relays would add to it.
+    fn list_relays(
+        &self,
+        context: &Context,
+        configuration: &Configuration,
+        own_state: &MemberState,
+    ) -> Vec<Contact> {
+        let (now, local_id) = (context.now, context.local.peer_id);
+        let is_direct = |report: &&Report| {
+            report.direct_time.is_some_and(|time| now - time < POLL_INTERVAL.end + REPORT_TIMEOUT)
+                && configuration.has_voter_on(report.sender.contact.peer_id)
+        };
+        let reports = self.reports.values().filter(is_direct);
+        let mut relays = Vec::from_iter(reports.map(|report| report.sender.contact));
+        let has_majority = configuration.has_quorum(|member_id| {
+            let voter = configuration.get_contact(member_id);
+            relays.iter().any(|relay| voter.is_some_and(|it| it.peer_id == relay.peer_id))
+        });
+        let has_leader = own_state.leader.is_some()
+            || self.reports.values().filter(is_direct).any(|it| it.state.leader.is_some());
+        let is_useful =
+            has_majority && !has_leader && self.forced.is_none() && self.delay.is_zero();
+        relays.retain(|relay| is_useful && relay.peer_id != local_id);
+        relays
     }
 
     fn find_silent_voter(&self, context: &mut Context, configuration: &Configuration) {
@@ -435,6 +495,12 @@ impl Recovery {
         };
         let is_possible_if_confirmed = has_quorum(&replies);
         self.lacks_quorum = !is_possible_if_confirmed && !has_other_leader;
+        let has_reported = |member_id| {
+            let voter = configuration.get_contact(member_id);
+            let report = voter.and_then(|voter| self.reports.get(&voter.peer_id));
+            report.is_some_and(|it| it.is_fresh(now, self.delay + POLL_INTERVAL.end / 2))
+        };
+        self.is_in_minority = self.lacks_quorum && !configuration.has_quorum(has_reported);
         // A peer that has freed the group of a deleted volume reports like an empty disk, unless
         // it also lacks the root group.
         let is_root = context.group_id.ring_key() == RingKey::root_group();
@@ -492,7 +558,7 @@ impl Recovery {
                 start = start.max(self.get_lookup_deadline(quorum_since));
                 self.next_lookup = self.next_lookup.min(now + LOOKUP_WAIT.start);
             }
-            self.next_poll = self.next_poll.min(now + POLL_INTERVAL.start + self.delay / 2);
+            self.next_poll = self.next_poll.min(now + POLL_INTERVAL.start + self.delay);
             context.wake_at(self.next_poll);
             let deferral = get_attempt_timeout(self.get_sync_latency(context, configuration)) / 2;
             let start = self.last_seal.map_or(start, |time| start.max(time + deferral));
@@ -514,7 +580,8 @@ impl Recovery {
         }
         let generation =
             Generation(base + context.host.random.random_range(1..=MAX_GENERATION_STEP));
-        Some(Attempt::new(now, generation, is_forced, &replies))
+        let relays = self.list_relays(context, configuration, &self.reports[&local_id].state);
+        Some(Attempt::new(now, generation, is_forced, &replies, relays))
     }
 }
 
@@ -557,7 +624,11 @@ fn choose_delay(
         .filter(|report| report.state.position == Some(position) && report.state.applied.index > 0);
     let ranks = equals.map(|Report { sender, state, .. }| {
         let peer_id = sender.contact.peer_id;
-        (state.has_failed_disk, !configuration.has_voter_on(peer_id), peer_id)
+        // The proposer leads the generation, so each group has its own order. Release 0.3.0 has only
+        // that of the IDs, and voters that disagree would defer to each other.
+        let order = (context.host.feature_level >= FeatureLevel::LEVEL_4)
+            .then(|| mix_hash(context.group_id.ring_key().0 ^ peer_id.ring_key().0));
+        (state.has_failed_disk, !configuration.has_voter_on(peer_id), order, peer_id)
     });
     let preferred_id = ranks.min().map(|(.., peer_id)| peer_id);
     let has_reported = |peer_id| {

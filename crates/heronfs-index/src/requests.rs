@@ -25,6 +25,10 @@ use crate::store::{PendingRead, answer_query};
 
 /// A request is answered with an error after this long.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// A voter that has reached no majority for this long may be cut off from one, so a request that needs the
+/// leader waits only for [`MINORITY_REQUEST_TIMEOUT`]. That bounds the rate of its caller's retries.
+const MINORITY_DELAY: Duration = Duration::from_secs(3);
+const MINORITY_REQUEST_TIMEOUT: Duration = Duration::from_millis(250);
 /// A read index is requested again after this long.
 const READ_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// A request is forwarded again to the same leader after this long without a reply.
@@ -70,12 +74,22 @@ struct PendingRequest {
     request: IndexRequest,
     /// Increases with the time of arrival, as `deadline` does.
     token: u64,
+    arrival: BootTime,
     deadline: BootTime,
     /// The attempts to forward it that may have entered the log.
     open_count: u32,
 }
 
 impl PendingRequest {
+    /// Returns when a request that needs the leader expires. See [`Requests::process_pending`].
+    fn get_leader_deadline(&self, minority_start: Option<BootTime>) -> BootTime {
+        let start = minority_start.filter(|_| matches!(self.caller, Caller::Client(_)));
+        start.map_or(self.deadline, |start| {
+            let earliest = self.arrival + MINORITY_REQUEST_TIMEOUT;
+            (start + MINORITY_DELAY).clamp(earliest, self.deadline)
+        })
+    }
+
     fn fail(self, host: &mut Host, reason: &str) {
         let is_write = !matches!(self.request, IndexRequest::Query { .. });
         let error = match self.open_count {
@@ -144,7 +158,15 @@ impl Requests {
     ) {
         self.last_token += 1;
         let (token, deadline) = (self.last_token, host.now + REQUEST_TIMEOUT);
-        let pending = PendingRequest { caller, identity, request, token, deadline, open_count: 0 };
+        let pending = PendingRequest {
+            caller,
+            identity,
+            request,
+            token,
+            arrival: host.now,
+            deadline,
+            open_count: 0,
+        };
         let read_count = self.tentative_reads.len() + self.reads.len();
         if read_count + self.forwarded.len() + self.closed_replies.count_held() >= MAX_PENDING_COUNT
         {
@@ -218,11 +240,13 @@ impl Requests {
     }
 
     /// Answers, forwards and expires the requests that are due. The error of an expired one ends
-    /// with `describe_wait`, which names the peers for which a recovery waits.
+    /// with `describe_wait`, which names the peers for which a recovery waits. `minority_start` is the
+    /// start of a search for a leader that has found neither one nor a majority.
     pub(crate) fn process_pending(
         &mut self,
         context: &mut Context,
         instance: Option<&Instance>,
+        minority_start: Option<BootTime>,
         describe_wait: impl FnOnce() -> Option<String>,
     ) {
         if let Some(instance) = instance {
@@ -234,7 +258,7 @@ impl Requests {
                 self.request_read_index(context, leader, term, reply_delay);
             }
         }
-        self.expire_requests(context, describe_wait);
+        self.expire_requests(context, minority_start, describe_wait);
         self.closed_replies.process_held(context);
         let first_token = self.reads.front().map_or(u64::MAX, |pending| pending.token);
         self.read_indexes.retain(|&token, _| token >= first_token);
@@ -243,14 +267,18 @@ impl Requests {
     fn expire_requests(
         &mut self,
         context: &mut Context,
+        minority_start: Option<BootTime>,
         describe_wait: impl FnOnce() -> Option<String>,
     ) {
         let reason = LazyCell::new(|| {
             let suffix = describe_wait().map(|text| format!("; {text}")).unwrap_or_default();
-            format!("no quorum of voters answered within {REQUEST_TIMEOUT:?}{suffix}")
+            let timeout = minority_start.map_or(REQUEST_TIMEOUT, |_| MINORITY_DELAY);
+            format!("no quorum of voters answered within {timeout:?}{suffix}")
         });
-        while let Some(pending) =
-            self.reads.pop_front_if(|it| context.is_due(it.deadline)).or_else(|| {
+        while let Some(pending) = self
+            .reads
+            .pop_front_if(|it| context.is_due(it.get_leader_deadline(minority_start)))
+            .or_else(|| {
                 Some(self.tentative_reads.pop_front_if(|(it, _)| context.is_due(it.deadline))?.0)
             })
         {
@@ -267,7 +295,7 @@ impl Requests {
             }
         }
         while let Some(entry) = self.forwarded.first_entry()
-            && context.is_due(entry.get().pending.deadline)
+            && context.is_due(entry.get().pending.get_leader_deadline(minority_start))
         {
             entry.remove().pending.fail(context.host, &reason);
         }

@@ -469,7 +469,25 @@ impl IndexService {
         }
     }
 
-    fn handle_message(&mut self, peer_id: PeerId, message: ConsensusMessage) {
+    fn handle_message(&mut self, peer_id: PeerId, mut message: ConsensusMessage) {
+        let MessageBody::Relay { origin, relay, target, ref body } = *message.body else {
+            return self.deliver_message(peer_id, None, message);
+        };
+        let local_id = self.host.config.local.peer_id;
+        if target.peer_id == local_id && relay.peer_id == peer_id && origin != local_id {
+            *message.body = body.clone().into();
+            self.deliver_message(origin, Some(relay), message);
+        } else if relay.peer_id == local_id && origin == peer_id && target.peer_id != local_id {
+            self.host.outputs.push_back(IndexOutput::Send { to: target, message });
+        }
+    }
+
+    fn deliver_message(
+        &mut self,
+        peer_id: PeerId,
+        relay: Option<Contact>,
+        message: ConsensusMessage,
+    ) {
         let ConsensusMessage {
             group_id,
             sender_id,
@@ -497,7 +515,7 @@ impl IndexService {
             self.create_group(group_id);
         }
         let contact = Contact { peer_id, address: sender_address };
-        let sender = Sender { member_id: sender_id, contact, disk, availability, wall_time };
+        let sender = Sender { member_id: sender_id, contact, disk, availability, wall_time, relay };
         if let Some(storage) = self.failed_storage.as_mut().filter(|_| self.failure.is_some()) {
             return storage.handle_message(&mut self.host, group_id, sender, *body);
         }

@@ -207,9 +207,11 @@ impl IndexCall {
     }
 
     fn ask_healthiest_target(&mut self, now: BootTime) {
-        let healths =
-            self.unasked_targets.iter().map(|&target| self.router.get_health(now, target));
-        if let Some((index, _)) = healths.enumerate().min_by_key(|&(_, health)| health) {
+        let ranks = self.unasked_targets.iter().map(|&target| self.router.rank_target(now, target));
+        if let Some((index, _)) = ranks.enumerate().min_by_key(|&(_, rank)| rank) {
+            if self.calls.iter_pending().next().is_some() {
+                self.router.record_hedge(self.unasked_targets[index]);
+            }
             self.ask_target(now, index);
         }
     }

@@ -58,6 +58,8 @@ struct CachedContact {
     /// A peer has named it as an index peer. Only its certificate proves that.
     is_index_peer: bool,
     updated_at: BootTime,
+    /// A hedge went to it after `updated_at`.
+    has_unanswered_hedge: bool,
     /// The key and the time of its last answer in each [`CallClass`].
     last_answers: [Option<(RingKey, BootTime)>; CLASS_COUNT],
     /// The latencies of its last linearizable reads, newest first; zero if there were fewer.
@@ -310,6 +312,23 @@ impl Router {
         self.lock_state().get_health(now, target)
     }
 
+    /// Records a hedge to `target`. It may have failed together with the peer of the first call, so until
+    /// it answers, later hedges spend their tokens on other peers.
+    pub(crate) fn record_hedge(&self, target: Target) {
+        let mut state = self.lock_state();
+        if let Some(cached) = target.peer_id.and_then(|id| state.contacts.get_mut(&id)) {
+            cached.has_unanswered_hedge = true;
+        }
+    }
+
+    /// Returns a key that orders the targets of a retry or a hedge, the best first.
+    pub(crate) fn rank_target(&self, now: BootTime, target: Target) -> (bool, bool, Health) {
+        let state = self.lock_state();
+        let health = state.get_health(now, target);
+        let is_hedged = state.get_contact(target).is_some_and(|it| it.has_unanswered_hedge);
+        (health == Health::Suspect, is_hedged, health)
+    }
+
     /// Records the state of the connection to `address`. A driver reports this for each pending call
     /// before a timeout.
     pub fn set_connection_state(&self, address: SocketAddr, state: ConnectionState) {
@@ -507,6 +526,7 @@ impl State {
             health,
             is_index_peer: previous.is_some_and(|cached| cached.is_index_peer),
             updated_at: now,
+            has_unanswered_hedge: false,
             last_answers: previous.map(|cached| cached.last_answers).unwrap_or_default(),
             read_latencies: previous.map(|cached| cached.read_latencies).unwrap_or_default(),
         };

@@ -676,7 +676,6 @@ fn index_call_leaves_the_part_of_a_split_ring_whose_voters_have_no_quorum() {
 }
 
 #[test]
-#[should_panic(expected = "the minority has held a call for its whole timeout")]
 fn index_call_with_a_short_timeout_gets_past_four_voters_without_a_leader() {
     let (ring, mut driver) = (RingModel::new(20), ScriptedDriver::default());
     let (router, voters) = (ring.create_router(), ring.list_voters(RingKey::root_group()));
@@ -684,12 +683,13 @@ fn index_call_with_a_short_timeout_gets_past_four_voters_without_a_leader() {
     let mut minority = BTreeSet::new();
     voters.iter().for_each(|&voter| router.record_reply(driver.now, voter.into()));
     let call = IndexCall::new(driver.now, &router, Group::Root, build_query(), TIMEOUT / 6);
-    // The first four voters that it asks hold the request.
+    // The first four voters that it asks hold the request for as long as those of a minority do.
     let (outcome, _) = run_with_delays(&mut driver, call, |target, request| match request {
         Request::Index { .. } if minority.len() < 4 || minority.contains(&target) => {
+            let delay = Duration::from_millis(if minority.is_empty() { 5000 } else { 250 });
             minority.insert(target);
             let error = IndexError::Unavailable("no leader".to_owned());
-            Some((Duration::from_secs(5), Ok(Response::Index(error.into()))))
+            Some((delay, Ok(Response::Index(error.into()))))
         }
         _ => ring.answer_with_relay(&mut BTreeMap::new(), target, request),
     });

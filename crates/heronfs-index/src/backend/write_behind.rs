@@ -100,6 +100,11 @@ impl WriteBehindBackend {
         self.queue.lock().list_batches().map(|batch| batch.pages.len()).sum()
     }
 
+    /// Returns whether a write may soon block in a flush, during which redb holds a lock that reads need.
+    pub(crate) fn may_block_writes(&self) -> bool {
+        self.count_queued_pages() >= MAX_QUEUED_PAGE_COUNT / 2
+    }
+
     /// Makes everything before redb's latest fsync durable, and returns the number of fsyncs.
     /// After any error but a lack of space, all later flushes fail.
     pub(crate) fn flush(&self) -> io::Result<u32> {

@@ -106,8 +106,9 @@ impl Operation {
 pub struct DatabaseJob {
     handle: SharedHandle,
     operations: RemainingOperations,
-    /// Present if the job compacts this file after `operations`.
-    compacted_backend: Option<WriteBehindBackend>,
+    backend: WriteBehindBackend,
+    /// Whether the job compacts the file after `operations`.
+    is_compaction: bool,
     number: u64,
     result: Arc<Mutex<Option<JobResult>>>,
 }
@@ -119,11 +120,17 @@ impl DatabaseJob {
         let mut result = Ok(Vec::new());
         if let Some(handle) = &*self.handle.read() {
             let operations = self.operations.lock().take().expect("a job runs once");
-            result = run_operations(handle, operations);
+            let run = || run_operations(handle, operations);
+            result = if self.backend.may_block_writes() {
+                self.backend.file.run_blocking(run)
+            } else {
+                run()
+            };
             // While `handle` is locked, so that whoever closes the database sees it.
             *self.operations.lock() = result.is_ok().then(Vec::new);
         }
-        if let Some(backend) = self.compacted_backend.filter(|_| result.is_ok()) {
+        if self.is_compaction && result.is_ok() {
+            let backend = &self.backend;
             let compact = || self.handle.write().as_mut().map_or(Ok(()), compact_file);
             result = backend.file.run_blocking(compact).and(result);
             // redb truncates the file after its last fsync.
@@ -289,15 +296,16 @@ impl JobQueue {
     fn start_job(
         &mut self,
         now: BootTime,
-        handle: &SharedHandle,
+        (handle, backend): &(SharedHandle, WriteBehindBackend),
         kind: JobKind,
         (operations, group_keys): (Vec<Operation>, BTreeSet<RingKey>),
-    ) -> &mut DatabaseJob {
+    ) {
         self.last_number += 1;
         let job = DatabaseJob {
             handle: handle.clone(),
             operations: Arc::new(Mutex::new(Some(operations))),
-            compacted_backend: None,
+            backend: backend.clone(),
+            is_compaction: kind == JobKind::Compaction,
             number: self.last_number,
             result: Arc::default(),
         };
@@ -309,7 +317,7 @@ impl JobQueue {
             operations: job.operations.clone(),
             result: job.result.clone(),
         });
-        self.new_jobs.push_back_mut(job)
+        self.new_jobs.push_back(job);
     }
 
     fn take_writes(&mut self) -> (Vec<Operation>, BTreeSet<RingKey>) {
@@ -317,7 +325,11 @@ impl JobQueue {
     }
 
     /// Starts the jobs that can run.
-    pub(super) fn start_jobs(&mut self, now: BootTime, handle: &SharedHandle) {
+    pub(super) fn start_jobs(
+        &mut self,
+        now: BootTime,
+        handle: &(SharedHandle, WriteBehindBackend),
+    ) {
         if self.running.iter().any(|job| job.kind == JobKind::Compaction) {
             return;
         }
@@ -338,12 +350,10 @@ impl JobQueue {
     pub(super) fn start_compaction(
         &mut self,
         now: BootTime,
-        handle: &SharedHandle,
-        backend: &WriteBehindBackend,
+        handle: &(SharedHandle, WriteBehindBackend),
     ) {
         let work = self.take_writes();
-        self.start_job(now, handle, JobKind::Compaction, work).compacted_backend =
-            Some(backend.clone());
+        self.start_job(now, handle, JobKind::Compaction, work);
     }
 
     /// Returns `None` if the job `number` is from before the database was closed.

@@ -9,6 +9,7 @@ use heronfs_namespace::{Command, Operation};
 use heronfs_proto::codec::encode;
 use heronfs_proto::consensus::{
     Configuration, Generation, GroupResponse, LogEntry, LogPosition, MemberState, MessageBody,
+    RelayedBody,
 };
 use heronfs_proto::index::LEASE_SESSION_TIMEOUT;
 use rand::RngExt;
@@ -223,7 +224,7 @@ impl Group {
             && self.sealed_by == Some(proposer.member_id)
         {
             let state = self.describe_state(context);
-            context.send(proposer.contact, MessageBody::Promise { is_confirmation, state });
+            context.send_reply(proposer, RelayedBody::Promise { is_confirmation, state });
         }
     }
 

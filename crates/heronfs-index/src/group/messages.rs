@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 
 use heronfs_proto::consensus::{
-    Availability, Generation, MemberState, MessageBody, RaftMessageKind,
+    Availability, Generation, MemberState, MessageBody, RaftMessageKind, RelayedBody,
 };
 use heronfs_proto::index::IndexError;
 
@@ -21,7 +21,7 @@ impl Group {
     }
 
     pub(super) fn send_state(&self, context: &mut Context, recipient: Sender) {
-        context.send(recipient.contact, MessageBody::State(self.describe_state(context)));
+        context.send_reply(recipient, RelayedBody::State(self.describe_state(context)));
     }
 
     /// Returns whether the local log conflicts with that of the sender of `body`.
@@ -189,6 +189,8 @@ impl Group {
                     leader.handle_snapshot_ack(now, sender, transfer_id, next_sequence);
                 }
             }
+            // The service unwraps it.
+            MessageBody::Relay { .. } => {}
             // These are for an earlier incarnation.
             MessageBody::ReadIndexReply { .. }
             | MessageBody::ForwardReply { .. }

@@ -75,6 +75,8 @@ pub(crate) struct Membership {
     catch_up_target: (u64, BootTime),
     /// The leaving voters that were told that they have no replacement.
     notified_ids: BTreeSet<MemberId>,
+    /// For each leaving voter, the heartbeat round that shows which others run.
+    exit_rounds: BTreeMap<MemberId, u64>,
     /// When each retiring voter was first found to have no replacement.
     unreplaced_since: BTreeMap<MemberId, BootTime>,
 }
@@ -146,7 +148,9 @@ impl Membership {
             now - offer.time < OFFER_TIMEOUT
                 && node.configuration.get_contact(offer.sender.member_id).is_none()
         });
-        let expired = self.invitations.extract_if(.., |_, time| now - *time >= INVITATION_INTERVAL);
+        let expired = self
+            .invitations
+            .extract_if(.., |_, time| now - *time >= INVITATION_INTERVAL + 2 * followers.delay);
         for (peer_id, _) in expired {
             if node.configuration.list_members().all(|(_, member)| member.peer_id != peer_id) {
                 self.candidates.record_expired_invitation(now, peer_id);
@@ -406,18 +410,30 @@ impl Membership {
         &mut self,
         context: &mut Context,
         node: &RaftNode,
-        followers: &Followers,
+        followers: &mut Followers,
         healths: &MemberHealths,
         can_promote: bool,
     ) -> Option<Configuration> {
         let (now, current) = (context.now, &node.configuration);
         self.notified_ids.retain(|id| healths.0.get(id) == Some(&Health::Leaving));
+        self.exit_rounds.retain(|id, _| healths.0.get(id) == Some(&Health::Leaving));
         self.unreplaced_since.retain(|id, _| healths.0.get(id) == Some(&Health::Retiring));
         let is_inviting = self.invitations.values().any(|time| now - *time < INVITATION_TIMEOUT);
         let has_replacement = can_promote && !current.learners.is_empty();
         if has_replacement || is_inviting || !self.candidates.is_fresh(now) {
             return None;
         }
+        let is_live = |id| healths.get_health(id) != Health::Failed;
+        let required_count = count_required_replies(current.voters.len(), TOLERATED_DISK_COUNT);
+        // The exit of a leaving voter would end the majority, and a recovery would need the silent ones
+        // too. So those are removed first. That costs no recovery a voter that it could have spared.
+        let responsive_ids =
+            Vec::from_iter(current.voters.keys().filter(|id| followers.is_responsive(now, **id)));
+        let needs_all_voters =
+            required_count == current.voters.len() && required_count > MIN_VOTER_COUNT;
+        let blocks_exit = needs_all_voters
+            && (MIN_VOTER_COUNT..=current.voters.len() / 2 + 1).contains(&responsive_ids.len())
+            && responsive_ids.iter().any(|id| healths.get_health(**id) == Health::Leaving);
         let mut retired_ids = BTreeSet::new();
         for (member_id, contact) in &current.voters {
             if healths.get_health(*member_id) == Health::Retiring {
@@ -425,21 +441,33 @@ impl Membership {
                 let is_due = context.is_due(since + RETIREMENT_REMOVAL_DELAY);
                 retired_ids.extend(is_due.then_some(*member_id));
             }
-            if healths.get_health(*member_id) == Health::Leaving
-                && self.notified_ids.insert(*member_id)
-            {
+            if healths.get_health(*member_id) != Health::Leaving {
+                continue;
+            }
+            if needs_all_voters {
+                let round = *self
+                    .exit_rounds
+                    .entry(*member_id)
+                    .or_insert_with(|| followers.request_round(now));
+                if blocks_exit
+                    || !responsive_ids.iter().all(|id| followers.has_answered(**id, round))
+                {
+                    followers.retry_round(context, round);
+                    continue;
+                }
+            }
+            if self.notified_ids.insert(*member_id) {
                 context.send(*contact, MessageBody::NoReplacement);
             }
         }
-        let is_live = |id| healths.get_health(id) != Health::Failed;
         let live_voters = || current.voters.iter().filter(|(id, _)| is_live(**id));
-        let can_recover = live_voters().count()
-            >= count_required_replies(current.voters.len(), TOLERATED_DISK_COUNT);
+        let can_recover = live_voters().count() >= required_count;
         let is_last = current.voters.len() == MIN_VOTER_COUNT + 1;
         let delay = if is_last { LAST_REMOVAL_DELAY } else { REMOVAL_DELAY };
         let is_departing = |id, voter: &Contact| match healths.get_health(id) {
             Health::Failed => {
-                (!can_recover && followers.measure_silence(now, id) >= delay)
+                blocks_exit
+                    || (!can_recover && followers.measure_silence(now, id) >= delay)
                     || live_voters().any(|(_, other)| other.address == voter.address)
             }
             _ => retired_ids.contains(&id) && id != context.member_id,

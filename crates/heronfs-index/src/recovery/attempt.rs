@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use heronfs_proto::consensus::{Generation, MemberId, MemberState, MessageBody};
+use heronfs_proto::consensus::{Generation, MemberId, MemberState, MessageBody, RelayedBody};
 use heronfs_proto::{BootTime, Contact, PeerId};
 
 use super::quorum::{QUORUM_RULE, QuorumReply, has_recovery_quorum};
@@ -43,6 +43,8 @@ pub(super) struct Attempt {
     /// A forced attempt needs no quorum.
     pub(super) is_forced: bool,
     recipients: Vec<Contact>,
+    /// A repeated request also goes through one of these that has answered.
+    relays: Vec<Contact>,
     /// The incarnations that may count without a log.
     empty_ids: BTreeSet<MemberId>,
     promises: BTreeMap<PeerId, QuorumReply>,
@@ -59,11 +61,13 @@ impl Attempt {
         generation: Generation,
         is_forced: bool,
         replies: &BTreeMap<PeerId, QuorumReply>,
+        relays: Vec<Contact>,
     ) -> Self {
         let empty_replies = replies.values().filter(|reply| reply.can_count_as_empty);
         Self {
             generation,
             is_forced,
+            relays,
             recipients: replies.values().map(|reply| reply.contact).collect(),
             empty_ids: empty_replies.map(|reply| reply.member_id).collect(),
             promises: BTreeMap::new(),
@@ -98,6 +102,7 @@ impl Attempt {
         context: &mut Context,
         store: &Store,
         sync_latency: Duration,
+        delay: Duration,
     ) -> AttemptStatus {
         let timeout = get_attempt_timeout(sync_latency);
         let Some(configuration) = store.get_last_configuration() else {
@@ -132,13 +137,20 @@ impl Attempt {
             self.recipients = self.promises.values().map(|promise| promise.contact).collect();
             (self.confirmations, self.next_retry) = (Some(BTreeMap::new()), context.now);
         }
-        if context.poll_interval(&mut self.next_retry, RETRY_INTERVAL) {
+        if context.poll_interval(&mut self.next_retry, RETRY_INTERVAL + delay) {
             let replies = self.confirmations.as_ref().unwrap_or(&self.promises);
             let (generation, is_confirmation) = (self.generation, self.confirmations.is_some());
+            let mut relays = self.relays.clone();
+            relays.retain(|relay| replies.contains_key(&relay.peer_id));
             for contact in
                 self.recipients.iter().filter(|contact| !replies.contains_key(&contact.peer_id))
             {
                 context.send(*contact, MessageBody::Seal { generation, is_confirmation });
+                context.send_through_any(
+                    &relays,
+                    *contact,
+                    RelayedBody::Seal { generation, is_confirmation },
+                );
             }
         }
         AttemptStatus::Running

@@ -254,3 +254,36 @@ fn wiped_peer_completes_a_retirement_that_its_voter_missed() {
         assert_eq!(Vec::from_iter(cluster.list_names(new_peer)), ["a", "b"]);
     }
 }
+
+#[test]
+fn group_survives_a_graceful_restart_of_one_of_its_last_three_running_voters() {
+    for (peer_count, rank) in [(4, 0), (4, 1), (4, 2), (5, 0), (5, 2)] {
+        let mut cluster = Cluster::with_group(7, peer_count);
+        let voters = cluster.list_voters();
+        voters[3..].iter().for_each(|peer| cluster.power_off(*peer));
+        cluster.write(voters[0], "a").unwrap();
+        cluster.run_for(seconds(1));
+        let peer = voters[rank];
+        cluster.inject(peer, IndexInput::SetAvailability(Availability::Leaving));
+        assert!(cluster.run_until(seconds(10), |it| it.peers[peer].is_handover_complete));
+        cluster.start(peer);
+        cluster.run_for(seconds(10));
+        assert_eq!(cluster.write(peer, "b"), Ok(()), "voter {rank} of {peer_count}");
+        cluster.restart_all(&voters[3..]);
+        cluster.wait_until_settled(peer_count);
+        assert_eq!(Vec::from_iter(cluster.list_names(voters[3])), ["a", "b"]);
+    }
+}
+
+#[test]
+fn graceful_restart_removes_no_voter_that_a_majority_can_spare() {
+    for (peer_count, off_count) in [(4, 0), (5, 1), (9, 2)] {
+        let mut cluster = Cluster::with_group(7, peer_count);
+        let voters = cluster.list_voters();
+        voters[peer_count - off_count..].iter().for_each(|peer| cluster.power_off(*peer));
+        cluster.run_for(seconds(10));
+        cluster.inject(voters[1], IndexInput::SetAvailability(Availability::Leaving));
+        assert!(cluster.run_until(seconds(5), |it| it.peers[voters[1]].is_handover_complete));
+        assert_eq!(cluster.list_voters().len(), peer_count);
+    }
+}

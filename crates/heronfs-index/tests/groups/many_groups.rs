@@ -31,9 +31,9 @@ fn is_voter_with_leader(cluster: &mut Cluster, peer: usize, group_number: u64) -
     )
 }
 
-fn check_rejoin_after_a_wipe(message_cost_ms: u64) {
+fn check_rejoin_after_a_wipe(seed: u64, message_cost_ms: u64) {
     for wiped_peer in 0..3 {
-        let mut cluster = Cluster::new(1, 3);
+        let mut cluster = Cluster::new(seed, 3);
         found_groups(&mut cluster);
         cluster.message_cost = milliseconds(message_cost_ms);
         cluster.run_for(seconds(30));
@@ -49,11 +49,16 @@ fn check_rejoin_after_a_wipe(message_cost_ms: u64) {
 
 #[test]
 fn wiped_peer_rejoins_many_groups_on_hosts_that_lack_cpu_time() {
-    check_rejoin_after_a_wipe(8);
+    check_rejoin_after_a_wipe(1, 8);
+}
+
+#[test]
+fn wiped_peer_rejoins_many_groups_whose_heartbeats_take_half_of_the_cpu_time() {
+    (1..=3).for_each(|seed| check_rejoin_after_a_wipe(seed, 20));
 }
 
 #[test]
 #[should_panic(expected = "the peer has not rejoined")]
-fn wiped_peer_rejoins_many_groups_whose_heartbeats_take_half_of_the_cpu_time() {
-    check_rejoin_after_a_wipe(20);
+fn wiped_peer_rejoins_many_groups_whose_heartbeats_take_most_of_the_cpu_time() {
+    check_rejoin_after_a_wipe(1, 40);
 }

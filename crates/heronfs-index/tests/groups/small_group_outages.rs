@@ -1,4 +1,4 @@
-//! Expected failures: outages that a group of under 9 voters does not end by itself.
+//! Outages of groups without a quorum. The expected failures are those that do not end by themselves.
 
 use heronfs_proto::consensus::MessageBody;
 
@@ -25,7 +25,7 @@ fn assert_recovery(mut cluster: Cluster) {
 
 #[test]
 #[should_panic(expected = "the recovery waits")]
-fn group_of_four_survives_a_restart_while_another_voter_is_off() {
+fn group_of_four_survives_a_crash_while_another_voter_is_off() {
     let mut cluster = Cluster::with_group(7, 4);
     cluster.power_off(3);
     cluster.run_for(seconds(30));
@@ -51,11 +51,38 @@ fn group_recovers_with_the_longest_log_on_a_full_disk() {
 }
 
 #[test]
-#[should_panic(expected = "the recovery waits")]
 fn group_recovers_with_a_cut_link_between_the_two_longest_logs() {
-    let (mut cluster, voters) = cut_power_with_lagging_voters(2);
-    cluster.cut_links.extend([(voters[0], voters[1]), (voters[1], voters[0])]);
-    assert_recovery(cluster);
+    for links in [&[(0, 1), (1, 0)][..], &[(0, 1)], &[(1, 0)]] {
+        let (mut cluster, voters) = cut_power_with_lagging_voters(2);
+        cluster.cut_links.extend(links.iter().map(|&(from, to)| (voters[from], voters[to])));
+        cluster.run_for(seconds(30));
+        assert_eq!(cluster.write(voters[4], "b"), Ok(()), "cut links {links:?}");
+        let term = cluster.get_report(voters[4]).unwrap().last_position.term;
+        cluster.run_for(seconds(120));
+        assert_eq!(
+            cluster.get_report(voters[4]).unwrap().last_position.term,
+            term,
+            "cut links {links:?}"
+        );
+        cluster.heal();
+        cluster.wait_until_settled(5);
+    }
+}
+
+#[test]
+fn voter_in_a_minority_does_not_hold_requests_that_the_majority_can_serve() {
+    let mut cluster = Cluster::with_group(7, 9);
+    let voters = cluster.list_voters();
+    cluster.isolate(&voters[5..]);
+    let start = cluster.now;
+    for _ in 0..2 {
+        for &peer in &voters[5..] {
+            assert!(cluster.read(peer, "a").is_err());
+            assert!(cluster.write(peer, "a").is_err());
+        }
+    }
+    assert!(cluster.now - start < seconds(10), "16 requests took {:?}", cluster.now - start);
+    assert_eq!(cluster.read(voters[1], "a"), Ok(false));
 }
 
 /// Asserts that reads at `peer` fail and name exactly `expected_peers`, at any time between two polls.
@@ -82,6 +109,8 @@ fn errors_name_only_the_voters_that_are_off() {
 fn errors_name_the_longest_logs_that_a_cut_link_separates() {
     let (mut cluster, voters) = cut_power_with_lagging_voters(2);
     cluster.cut_links.extend([(voters[0], voters[1]), (voters[1], voters[0])]);
+    // Peers of release 0.3.0 relay no message.
+    cluster.filter = Box::new(|_, _, body| !matches!(body, MessageBody::Relay { .. }));
     assert_errors_name_peers(&mut cluster, voters[0], &voters[1..2]);
     assert_errors_name_peers(&mut cluster, voters[4], &voters[..2]);
 }

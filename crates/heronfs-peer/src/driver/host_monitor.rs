@@ -7,9 +7,10 @@ use std::time::{Duration, Instant};
 use heronfs_proto::BootTime;
 use heronfs_store::Usage;
 use tokio::sync::watch;
+use tokio::task::spawn_blocking;
 
 use super::data_plane::DataPlane;
-use super::disk::{Disk, Priority};
+use super::disk::Disk;
 use super::host::{
     Interface, find_local_address, get_unix_seconds, resolve_advertised_name, resolve_seeds,
 };
@@ -106,8 +107,9 @@ impl HostMonitor {
             if has_seed_names && is_due {
                 resolved_at = Some(Instant::now());
                 let config = self.config.clone();
-                let resolve = move |_: &_| resolve_seeds(&config.seeds, false);
-                let resolved = self.plane.disk.run_blocking(Priority::Foreground, resolve).await;
+                let resolve = move || resolve_seeds(&config.seeds, false);
+                // Not on the threads of a disk, which can hang.
+                let resolved = spawn_blocking(resolve).await.unwrap_or_default();
                 if !resolved.is_empty() && resolved != seeds {
                     seeds = resolved;
                     self.plane.core.send_input(PeerInput::Seeds(seeds.clone())).await;
@@ -124,14 +126,14 @@ impl HostMonitor {
     async fn find_address(&self, seeds: &[SocketAddr]) -> Option<SocketAddr> {
         let remotes = self.state.update_state(|state| state.list_remote_addresses(seeds));
         let (config, bound_address) = (self.config.clone(), self.bound_address);
-        let find = move |_: &_| {
+        let find = move || {
             let name = config.advertised_address.as_ref();
             // After a failure of name resolution, the last address stays.
             let resolved =
                 name.map_or(Ok(None), |name| resolve_advertised_name(name, bound_address));
             resolved.ok()?.or_else(|| find_local_address(bound_address, &remotes))
         };
-        self.plane.disk.run_blocking(Priority::Foreground, find).await
+        spawn_blocking(find).await.ok()?
     }
 
     fn use_address(&self, advertised_address: SocketAddr) {

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{CatchUpMessage, Configuration, Generation, LogPosition, MemberId};
 use crate::index::{IndexRequest, IndexResponse, UnixTime};
-use crate::{Contact, Identity, VolumeId};
+use crate::{Contact, Identity, PeerId, VolumeId};
 
 /// A message between two peers about one group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -148,12 +148,48 @@ pub enum MessageBody {
     FindCopy,
     /// The sender is no member, and has kept a copy of the state.
     HasCopy,
+
+    /// Recovery: a message from `origin` to `target`, which `relay` passes on unchanged because the link
+    /// between those two may be cut. The other fields of the [`ConsensusMessage`] describe `origin`.
+    Relay { origin: PeerId, relay: Contact, target: Contact, body: RelayedBody },
+}
+
+/// The variants of [`MessageBody`] that can be relayed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "`MessageBody` documents them")]
+pub enum RelayedBody {
+    Poll(MemberState),
+    State(MemberState),
+    Seal { generation: Generation, is_confirmation: bool },
+    Promise { is_confirmation: bool, state: MemberState },
+}
+
+impl From<RelayedBody> for MessageBody {
+    fn from(body: RelayedBody) -> Self {
+        match body {
+            RelayedBody::Poll(state) => Self::Poll(state),
+            RelayedBody::State(state) => Self::State(state),
+            RelayedBody::Seal { generation, is_confirmation } => {
+                Self::Seal { generation, is_confirmation }
+            }
+            RelayedBody::Promise { is_confirmation, state } => {
+                Self::Promise { is_confirmation, state }
+            }
+        }
+    }
 }
 
 impl MessageBody {
     /// Returns whether it can lead to the replacement or the deletion of a log.
     pub fn needs_ancestry(&self) -> bool {
-        matches!(self, Self::Poll(_) | Self::State(_) | Self::Join { .. } | Self::Remove { .. })
+        matches!(
+            self,
+            Self::Poll(_)
+                | Self::State(_)
+                | Self::Join { .. }
+                | Self::Remove { .. }
+                | Self::Relay { body: RelayedBody::Poll(_) | RelayedBody::State(_), .. }
+        )
     }
 
     /// Returns whether it is part of a transfer of the state, behind which no heartbeat may wait.

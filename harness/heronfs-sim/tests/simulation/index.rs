@@ -121,3 +121,29 @@ fn volume_accepts_writes_while_its_voters_fail_one_after_another() {
     }
     assert_eq!(cluster.list_names().len(), 10);
 }
+
+#[test]
+fn rolling_restart_beside_a_peer_that_is_off_keeps_the_indexes_of_four_voters() {
+    for seed in 0..4 {
+        let mut cluster = Cluster::start(seed, 4);
+        let peers = cluster.list_peers();
+        cluster.power_off(peers[seed as usize]);
+        cluster.advance_time(10 * SECOND);
+        for (number, peer) in
+            cluster.list_other_peers(&[peers[seed as usize]]).into_iter().enumerate()
+        {
+            let name = format!("file{number}");
+            let file = cluster.put(&name, 1).unwrap();
+            cluster.terminate_peer(peer);
+            while cluster.is_running(peer) {
+                cluster.advance_time(SECOND / 10);
+            }
+            cluster.start_peer(peer);
+            cluster.advance_time(10 * SECOND);
+            assert_eq!(cluster.read(&name).unwrap(), Some(file));
+        }
+        cluster.start_peer(peers[seed as usize]);
+        cluster.advance_time(30 * SECOND);
+        assert_eq!(cluster.list_voters(get_group()).len(), 4);
+    }
+}
