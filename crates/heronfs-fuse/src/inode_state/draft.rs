@@ -58,8 +58,6 @@ pub(crate) struct Draft {
     /// Present once a handle that may have changed it is released, so that no call of those processes
     /// can report its failure. It has those that are known.
     pub released_writers: Option<BTreeSet<WriterProcess>>,
-    /// A write was refused because the mount is stopping, so it is never committed.
-    pub lacks_write: bool,
     /// The kernel may have dropped writebacks, so its recovery file is not complete.
     pub may_lack_stores: bool,
     /// Its commit has started.

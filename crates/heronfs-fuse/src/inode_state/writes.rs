@@ -275,11 +275,6 @@ impl InodeState {
         draft
     }
 
-    /// Follows a write that a stopping mount has refused.
-    pub(crate) fn record_refused_write(&mut self) {
-        self.draft.iter_mut().for_each(|draft| draft.lacks_write = true);
-    }
-
     /// Follows an unmount that may have aborted writebacks.
     pub(crate) fn record_lost_writebacks(&mut self) {
         self.draft.iter_mut().for_each(|draft| draft.may_lack_stores = true);

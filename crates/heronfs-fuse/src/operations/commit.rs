@@ -91,7 +91,7 @@ impl FileSystem {
                 Error::Stale { path: self.lock_inodes().describe_path(inode.number), version };
             return Err(Box::pin(self.fail_draft(locked, error)).await);
         }
-        if draft.lacks_write || self.refuses_commits.load(Ordering::SeqCst) {
+        if self.refuses_commits.load(Ordering::SeqCst) {
             return Err(Box::pin(self.fail_draft(locked, build_stop_error())).await);
         }
         if locked.lock_state().has_unfinished_append() {

@@ -118,8 +118,7 @@ impl FileSystem {
         let (mut locked, ranges, needs_space) = loop {
             let mut locked = inode.lock_content().await;
             if caller.is_some() {
-                self.require_running()
-                    .inspect_err(|_| inode.lock_state().record_refused_write())?;
+                self.require_running()?;
             }
             let ranges = locked.lock_state().plan_write(write)?;
             let Some(last_range) = ranges.last() else { return Ok(()) };
