@@ -2,8 +2,10 @@
 
 import fcntl
 import os
+import signal
 import subprocess
 import sys
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
@@ -90,3 +92,33 @@ def test_sync_of_the_mount_point_fails_after_another_session_has_synced_the_root
         # SQLite makes this call for a database in the root, and ignores its error.
         subprocess.run(["sync", "--data", root], start_new_session=True, check=False)
         check_equal(sync_path(root), "ESTALE")
+
+
+loses_writers = expect_failure(reason="only a mount that collects the draft learns of its writers")
+
+
+@pytest.mark.parametrize(
+    "end",
+    [
+        "crash",
+        pytest.param("crash and listing", marks=loses_writers),
+        pytest.param("stop", marks=loses_writers),
+    ],
+)
+def test_marker_of_a_shell_fails_if_the_mount_was_restarted_during_its_job(host, end):
+    # Unlike bash, dash opens the output itself, before it starts the job.
+    script = '"$1" -c "$2" > "$0/output" && mkdir "$0/done"'
+    job = "import os; os.write(1, b'new'); os.write(2, b'\\n'); os.read(0, 1)"
+    argv, pipe = ["dash", "-c", script, host.directory.path, sys.executable, job], subprocess.PIPE
+    with ExitStack() as stack:
+        with host.mount(timeout_s=30) as daemon:
+            shell = subprocess.Popen(argv, stdin=pipe, stderr=pipe, start_new_session=True)
+            assert stack.enter_context(shell).stderr.readline() == b"\n"
+            daemon.send_signal(signal.SIGTERM if end == "stop" else signal.SIGKILL)
+            daemon.wait(TIMEOUT_S)
+        if end == "crash and listing":
+            assert len(host.list_unsaved()) == 1
+        with host.mount(timeout_s=30):
+            shell.communicate(b"\n")
+    assert not host.directory.has_remote("output")
+    check_equal(host.directory.has_remote("done"), False)

@@ -299,6 +299,11 @@ impl InodeState {
         handle.is_some_and(|handle| std::mem::take(&mut handle.has_unreported_error))
     }
 
+    /// Returns whether a writer may be a shell, which sees no error when it ends its redirection.
+    pub(crate) fn has_redirected_writer(&self) -> bool {
+        self.handles.values().any(|handle| handle.is_writer() && handle.is_redirected)
+    }
+
     /// Returns the known processes that can write to the inode or may have changed its draft.
     pub(crate) fn list_writer_processes(&self) -> Vec<WriterProcess> {
         let mut writers =

@@ -77,7 +77,8 @@ impl FileSystem {
                 translate_node_error(error)
             }
             FailureCause::Crash => {
-                self.unreported_failures.insert_crash(display_path, writers);
+                let inode_number = extension.redirected_inode_number;
+                self.unreported_failures.insert_crash(display_path, writers, inode_number);
                 Errno::EIO
             }
         };

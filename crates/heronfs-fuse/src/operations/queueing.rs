@@ -107,6 +107,7 @@ impl FileSystem {
         let draft = state.draft().cloned().unwrap_or_default();
         let (length, creation_mode) = (state.get_length(), state.entry().mode);
         let mut writers = state.list_writer_processes();
+        let redirected_inode_number = state.has_redirected_writer().then_some(inode.number);
         drop(state);
         writers.truncate(MAX_DESCRIBED_WRITERS);
         DraftDescription {
@@ -129,6 +130,7 @@ impl FileSystem {
                 name_path: self.find_name_path(inode),
                 boot_id: Some(self.spool_directory.boot_id),
                 writers,
+                redirected_inode_number,
                 may_lack_stores: draft.may_lack_stores,
                 ..Default::default()
             },

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use super::FileSystem;
 use crate::errno::Result;
 use crate::inode::Inode;
-use crate::processes::{WriterProcess, has_ended};
+use crate::processes::{ProcessTable, WriterProcess, has_ended};
 
 /// A change of another session that comes later than this after a failure is not that job's.
 const DIRECTORY_REPORT_PERIOD: Duration = Duration::from_secs(60);
@@ -30,12 +30,28 @@ struct RecentFailure {
     was_queued: bool,
 }
 
+/// A process that had a file open when its daemon crashed.
+#[derive(Clone, Copy)]
+struct CrashedWriter {
+    process_id: u32,
+    /// Present if it may be a shell, which outlasts the job whose output it has opened.
+    redirected_inode_number: Option<u64>,
+}
+
+impl CrashedWriter {
+    /// Returns whether no descriptor is left to report the failure to it.
+    fn has_finished(self, processes: ProcessTable) -> bool {
+        let is_closed = |number| processes.iter_open_inodes(self.process_id).all(|it| it != number);
+        has_ended(self.process_id) || self.redirected_inode_number.is_some_and(is_closed)
+    }
+}
+
 #[derive(Default)]
 struct Failures {
     recent: Vec<RecentFailure>,
     /// The display paths that the next change of a session reports, by session ID. A path that has a
-    /// process ID is reported only after the exit of that process.
-    by_session: HashMap<u32, BTreeMap<String, Option<u32>>>,
+    /// writer is reported only once that has finished.
+    by_session: HashMap<u32, BTreeMap<String, Option<CrashedWriter>>>,
 }
 
 #[derive(Default)]
@@ -69,11 +85,17 @@ impl UnreportedFailures {
 
     /// Records that `writers` had the file `display_path` open when its daemon crashed. One that is
     /// still running gets the error from its descriptor.
-    pub(super) fn insert_crash(&self, display_path: &str, writers: &[WriterProcess]) {
+    pub(super) fn insert_crash(
+        &self,
+        display_path: &str,
+        writers: &[WriterProcess],
+        redirected_inode_number: Option<u64>,
+    ) {
         let mut failures = self.0.lock();
         for writer in writers {
             let paths = failures.by_session.entry(writer.session_id).or_default();
-            paths.entry(display_path.to_owned()).or_insert(Some(writer.process_id));
+            let writer = CrashedWriter { process_id: writer.process_id, redirected_inode_number };
+            paths.entry(display_path.to_owned()).or_insert(Some(writer));
         }
     }
 
@@ -90,12 +112,14 @@ impl UnreportedFailures {
         directory: &str,
         session_id: Option<u32>,
         started_at: BootTime,
+        processes: ProcessTable,
     ) -> Option<String> {
         let Failures { recent, by_session } = &mut *self.0.lock();
         let mut own_paths = HashSet::new();
         if let Some((id, paths)) = session_id.and_then(|id| by_session.remove_entry(&id)) {
-            let (due, deferred): (BTreeMap<_, _>, BTreeMap<_, _>) =
-                paths.into_iter().partition(|(_, process_id)| process_id.is_none_or(has_ended));
+            let (due, deferred): (BTreeMap<_, _>, BTreeMap<_, _>) = paths
+                .into_iter()
+                .partition(|(_, writer)| writer.is_none_or(|it| it.has_finished(processes)));
             own_paths.extend(due.into_keys());
             by_session.extend(Some((id, deferred)).filter(|(_, paths)| !paths.is_empty()));
         }
@@ -167,7 +191,13 @@ impl FileSystem {
         let directory = if inode.is_directory() { &path } else { get_parent_path(&path) };
         let session_id = self.processes.find_session_id(thread_id);
         let failures = &self.unreported_failures;
-        match failures.take_failure(&inode.volume, directory, session_id, started_at) {
+        match failures.take_failure(
+            &inode.volume,
+            directory,
+            session_id,
+            started_at,
+            self.processes,
+        ) {
             Some(failed_path) => {
                 tracing::warn!(
                     path,
@@ -196,7 +226,8 @@ mod tests {
         failures.insert_failure(&volume, "/v/output", &writers, false);
         failures.0.lock().recent.clear();
         let take_failure = |session_id| {
-            failures.take_failure(&"w".parse().unwrap(), "/w", Some(session_id), BootTime::now())
+            let (volume, processes) = ("w".parse().unwrap(), ProcessTable::new());
+            failures.take_failure(&volume, "/w", Some(session_id), BootTime::now(), processes)
         };
         assert_eq!([6, 7, 7].map(take_failure), [None, Some("/v/output".to_owned()), None]);
         assert!(failures.is_empty());

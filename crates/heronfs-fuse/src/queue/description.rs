@@ -48,6 +48,8 @@ pub(crate) struct DescriptionExtension {
     pub is_provisional: bool,
     /// The checksums of a checkpoint, with their [epoch](super::record::Record::start_checkpoint).
     pub checkpoint_checksums: Option<(u64, BTreeMap<u64, u32>)>,
+    /// The inode number of the file, if one of `writers` may be a shell that has it open for a redirection.
+    pub redirected_inode_number: Option<u64>,
     /// The kernel may have dropped writebacks of the draft, which is then never recorded again.
     #[serde(skip)]
     pub may_lack_stores: bool,
