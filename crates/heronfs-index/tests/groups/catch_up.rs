@@ -245,3 +245,23 @@ fn group_sends_no_new_message_before_feature_level_3() {
     assert!(cluster.peers[voters[8]].storage.count_used_bytes() < used_bytes / 4);
     cluster.check_voters(9, 2020);
 }
+
+#[test]
+#[should_panic(expected = "the learner has not caught up")]
+fn learner_catches_up_beside_writes_at_twice_the_rate_of_its_link() {
+    let mut cluster = Cluster::with_large_group(4, 5, 1);
+    let voters = cluster.list_voters();
+    let snapshot_bytes = cluster.measure_snapshot(voters[4], 5);
+    cluster.link_bytes_per_second = Some(snapshot_bytes as f64 / 5.0);
+    cluster.replace_disk(voters[4], MemoryStorage::default());
+    let name = "x".repeat(250);
+    let mutation_count = snapshot_bytes / 10 / name.len();
+    let start = cluster.now;
+    while cluster.peers[voters[4]].hosting.is_none() {
+        assert!(cluster.now - start < seconds(120), "the learner has not caught up");
+        for _ in 0..4 {
+            let _ = cluster.mutate(voters[1], vec![build_mkdir(&name); mutation_count]);
+        }
+        cluster.run_for(seconds(1));
+    }
+}
