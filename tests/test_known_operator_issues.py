@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 
 from local_cluster import BINARY, REPOSITORY, Cluster, pause_processes, start_cluster, wait_until
-from test_known_issues import check_equal, expect_failure
+from test_known_issues import check_equal
 from test_restore import get_time, read_tree, run_restore
 from write_level_3_archive import EXPORT_IDENTITY, EXPORT_RECIPIENT
 
@@ -141,7 +141,6 @@ def test_restore_with_delete_keeps_a_renamed_file_that_was_open_at_that_time(dir
     check_equal(any(b"earlier\n" in content for content in read_tree(directory).values()), True)
 
 
-@expect_failure(reason="a file with the same hash and attributes is skipped without a check")
 @pytest.mark.parametrize("source", ["snapshot", "time"])
 def test_restore_replaces_a_lost_file_by_an_equal_intact_version(small_cluster, tmp_path, source):
     cluster, path = small_cluster, tmp_path / "file"

@@ -4,6 +4,7 @@ use std::sync::OnceLock;
 
 use futures::TryStreamExt;
 use futures::future::ready;
+use heronfs_proto::MIN_COPIES;
 use heronfs_proto::index::{
     Attributes, Condition, Entry, IndexError, RemoveMode, Snapshot, restrict_mode,
 };
@@ -11,7 +12,7 @@ use heronfs_proto::path::{Name, RemotePath};
 
 use super::Difference;
 use super::difference::copy_visible_metadata;
-use crate::{Client, Error, ErrorKind, Result, WriteOptions};
+use crate::{Client, CopyCounter, Error, ErrorKind, Result, WriteOptions, has_same_content};
 
 const MAX_CONCURRENT_CHANGES: usize = 128;
 
@@ -30,6 +31,18 @@ pub struct RestorationSummary {
 fn build_options(directory: &Entry) -> WriteOptions {
     let attributes = Attributes { mode: Some(directory.mode), ..Attributes::default() };
     WriteOptions { attributes, ..WriteOptions::default() }
+}
+
+impl CopyCounter {
+    /// Returns whether a restoration must replace the file `current` by `earlier`, which has the same
+    /// bytes: only `earlier` has 3 live copies, or only it can be read.
+    pub async fn needs_replacement(&self, current: &Entry, earlier: &Entry) -> Result<bool> {
+        let min_count = usize::from(MIN_COPIES);
+        Ok(match self.count_file_copies(current).await? {
+            0 => self.count_file_copies(earlier).await? > 0,
+            count => count < min_count && self.count_file_copies(earlier).await? >= min_count,
+        })
+    }
 }
 
 impl Client {
@@ -144,10 +157,17 @@ impl Client {
 
     /// Continues after a file without enough copies, and fails at the end.
     async fn copy_changed_files(&self, source: &RemotePath, target: &RemotePath) -> Result<u64> {
-        let is_needed =
-            |pair: &Difference| pair.old.is_some() && !pair.is_directory() && pair.is_change();
-        let first_error = &OnceLock::new();
+        let is_needed = |pair: &Difference| match (&pair.old, &pair.new) {
+            (Some(old), Some(new)) if old.is_file() && !has_same_content(old, new) => true,
+            (old, _) => old.is_some() && !pair.is_directory() && pair.is_change(),
+        };
+        let (first_error, counter) = (&OnceLock::new(), &self.create_copy_counter().await);
         let copy_file = |pair: Difference| async move {
+            if let (false, Some(old), Some(new)) = (pair.is_change(), &pair.old, &pair.new)
+                && !counter.needs_replacement(new, old).await?
+            {
+                return Ok(0);
+            }
             let (from, to) = (source.join(&pair.path)?, target.join(&pair.path)?);
             match self.copy(&from, None, &to, WriteOptions::default()).await {
                 Err(error) if error.kind() == ErrorKind::Unavailable => {

@@ -1,12 +1,13 @@
 //! The changes that give a tree its earlier entries.
 
-use heronfs_client::has_same_content;
+use futures::{StreamExt, stream};
+use heronfs_client::{Client, Error, has_same_content};
 use heronfs_proto::index::{Entry, UnixTime, VersionId, restrict_mode};
 use heronfs_proto::path::{RemotePath, VolumePath};
 use serde::{Deserialize, Serialize};
 
 use super::journals::get_database_path;
-use super::{Tree, format_exact_time, iterate_ancestors, quote_path};
+use super::{MAX_CONCURRENT_REQUESTS, Tree, format_exact_time, iterate_ancestors, quote_path};
 use crate::exit::RestoreError;
 use crate::spill::{SpillList, SpillMap, SpillSet};
 
@@ -42,6 +43,8 @@ pub struct Plan {
     pub(super) surplus: Tree,
     /// The number of files and links that need no write, or that a later file hides.
     pub(super) skipped_count: usize,
+    /// The earlier and the current entry of each skipped file that was uploaded again.
+    duplicates: SpillMap<VolumePath, (Entry, Entry)>,
     /// The number of files and links that stay although the earlier tree lacks them.
     pub kept_count: usize,
     /// What cannot be restored. The command reports these, restores the rest, and fails.
@@ -79,6 +82,7 @@ impl Plan {
             writes: SpillMap::default(),
             surplus: Tree::default(),
             skipped_count: 0,
+            duplicates: SpillMap::default(),
             kept_count: 0,
             errors: SpillList::default(),
             last_parent: None,
@@ -122,6 +126,34 @@ impl Plan {
         }
         plan.compare_directory_modes(earlier, current, policy);
         plan
+    }
+
+    /// Adds a write for each skipped file that lacks copies which its earlier version has.
+    pub(super) async fn replace_lost_files(&mut self, client: &Client) -> Result<(), Error> {
+        if self.duplicates.is_empty() {
+            return Ok(());
+        }
+        let counter = client.create_copy_counter().await;
+        let mut results = stream::iter(std::mem::take(&mut self.duplicates).into_items())
+            .map(async |(path, (entry, current))| {
+                (counter.needs_replacement(&current, &entry).await, path, entry, current)
+            })
+            .buffer_unordered(MAX_CONCURRENT_REQUESTS);
+        while let Some((needs_replacement, path, entry, current)) = results.next().await {
+            if !needs_replacement? {
+                continue;
+            }
+            self.skipped_count -= 1;
+            // Only `Policy::Keep` skips a file with other attributes.
+            if has_same_attributes(&entry, &current) {
+                self.writes.insert(&path, &Write { entry, replaced: Some(current.version) });
+            } else {
+                let cause =
+                    "it lacks copies, and has other attributes; `heronfs restore` replaces it";
+                self.add_conflict(&path, cause.to_owned());
+            }
+        }
+        Ok(())
     }
 
     /// A directory that has taken the path of an earlier one must not expose its files. None gains a
@@ -178,6 +210,9 @@ impl Plan {
                     if is_identical(entry, current)
                         && (policy == Policy::Keep || has_same_attributes(entry, current)) =>
                 {
+                    if entry.is_file() && !has_same_content(entry, current) {
+                        self.duplicates.insert(path, &(entry.clone(), current.clone()));
+                    }
                     return self.skipped_count += 1;
                 }
                 (_, _, Policy::Keep) | (false, true, Policy::Replace) => {

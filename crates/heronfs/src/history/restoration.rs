@@ -71,7 +71,8 @@ impl Plan {
     }
 
     /// Makes the changes, and prints the totals. Fails if any entry is not restored.
-    pub async fn apply_changes(self, client: &Client, context: &Context) -> anyhow::Result<()> {
+    pub async fn apply_changes(mut self, client: &Client, context: &Context) -> anyhow::Result<()> {
+        self.replace_lost_files(client).await?;
         let mut summary = TransferSummary::default();
         summary.add_all(stream::iter(self.errors.iter().map(|error| Err(error.into())))).await?;
         summary
