@@ -8,6 +8,7 @@
 //! writer's window bounds the bytes in flight. A silent hop is therefore the fault of that hop
 //! alone, and its sender bypasses it.
 
+mod attempt_limit;
 mod bundler;
 mod chain;
 mod chain_counter;

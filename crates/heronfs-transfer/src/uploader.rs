@@ -18,6 +18,7 @@ use tokio::time::timeout;
 use tokio_util::task::TaskTracker;
 
 use crate::UPLOAD_WINDOW_BYTES;
+use crate::attempt_limit::AttemptLimit;
 use crate::chain::{Chain, MAX_REPLACEMENTS};
 use crate::forward::{ChunkFeed, add_bypass, forward_chunk, send_directly};
 use crate::hop::{HEARTBEAT_INTERVAL, HopPool};
@@ -111,6 +112,7 @@ struct UploaderState {
     chunk_size: ChunkSize,
     /// Counts the running attempts.
     attempts: TaskTracker,
+    attempt_limit: AttemptLimit,
     monitor: Mutex<ChainMonitor>,
     local_addresses: Mutex<LocalAddresses>,
     /// Each of its receivers is a [`PauseGuard`].
@@ -151,6 +153,7 @@ impl Uploader {
             upload_window: Window::new(UPLOAD_WINDOW_BYTES),
             link_meter: Mutex::default(),
             attempts: TaskTracker::new(),
+            attempt_limit: AttemptLimit::new(),
             monitor: Mutex::default(),
             local_addresses: Mutex::default(),
             pauses: watch::Sender::new(()),
@@ -330,12 +333,14 @@ impl UploaderState {
         chain.backlog_window.set_size(if is_limited { MIN_BACKLOG_BYTES } else { backlog_bytes });
         let _backlog_permit = chain.backlog_window.acquire_bytes(share_bytes).await;
         let chain_permit = chain.transmit_window.acquire_bytes(share_bytes).await;
+        let _attempt_permit = self.attempt_limit.acquire_permit().await;
         let link_permit = self.transmit_window.acquire_bytes(share_bytes).await;
         let may_change = !self.monitor.lock().has_normal_head(chain);
         let (rotation, head_guard) =
             chain.head_rotation.enter_chain(BootTime::now(), chunk_index, may_change).await;
         self.pauses.closed().await;
         outcome.queue_permit = None;
+        let earlier_failure_count = outcome.failures.len();
         let chain_bytes = chain.transmit_window.get_used_bytes();
         let rate_sample = self.link_meter.lock().begin_sample(BootTime::now());
         let (mut transmit_permits, mut head_guard) =
@@ -421,6 +426,8 @@ impl UploaderState {
         }
         let attempt = attempt.lock();
         outcome.stored = attempt.list_stored().collect();
+        let failures = &outcome.failures[earlier_failure_count..];
+        self.attempt_limit.record_result(self.attempts.len(), outcome.stored.len(), failures);
         outcome.has_replacements = attempt.has_replacements();
         outcome.can_improve_tiers =
             self.monitor.lock().can_improve_tiers(BootTime::now(), chain, &attempt);

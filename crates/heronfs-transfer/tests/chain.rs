@@ -17,6 +17,7 @@ use heronfs_proto::{
 };
 use heronfs_transfer::{
     BlockTraffic, Bundler, Chain, ChunkSink, OutgoingChunk, UploadError, UploadServer, Uploader,
+    Window,
 };
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
@@ -685,4 +686,27 @@ async fn slow_disks_store_their_copies_and_are_awaited_only_if_too_few_are_fast(
         },
     );
     futures::future::join_all(checks).await;
+}
+
+/// Returns how many of 8 concurrent uploads start their transmission at once, and completes them.
+async fn count_started_uploads(fixture: &Fixture) -> usize {
+    let (window, mut uploads) = (Window::new(8), Vec::new());
+    for index in 1..=8 {
+        let (chunk, permit) = (build_chunk(index, 1), Some(window.acquire_bytes(1).await));
+        uploads.push(fixture.uploader.upload_queued_chunk(&fixture.chain, chunk, permit));
+    }
+    let mut uploads = tokio::task::unconstrained(futures::future::join_all(uploads));
+    let _ = futures::poll!(&mut uploads);
+    let count = window.get_available_bytes();
+    uploads.await;
+    count
+}
+
+#[tokio::test]
+async fn overloaded_holders_get_fewer_concurrent_uploads_until_they_recover() {
+    let fixture = Fixture::start(3, &[0, 1, 2].map(|index| (index, Behavior::Busy(1))));
+    fixture.upload_chunk(0, 1).await.unwrap();
+    assert_eq!(count_started_uploads(&fixture).await, 3);
+    let recovery = async { while count_started_uploads(&fixture).await < 8 {} };
+    tokio::time::timeout(std::time::Duration::from_secs(60), recovery).await.unwrap();
 }
