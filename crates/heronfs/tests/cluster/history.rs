@@ -71,7 +71,16 @@ fn history_keeps_every_promise_while_the_volume_is_encrypted_under_faults() {
         // Until the finalization, the clients write plaintext.
         std::thread::sleep(options.duration / 3);
         run_until_success(&["upgrade", "finalize"]);
-        run_until_success(&["volume", "encrypt", "data"]);
+        // An upload whose release is lost in a fault stays pending for 10 minutes, as a blob of 0 bytes.
+        wait_until(|| {
+            let arguments = ["volume", "encrypt", "data", "--json"];
+            let finished = run_command(cluster.build_client_command().args(arguments), &[]);
+            let is_converted = finished.exit_code() == Some(0)
+                || finished.get_stderr().contains("uploads that began")
+                    && serde_json::from_slice::<serde_json::Value>(&finished.output.stdout)
+                        .is_ok_and(|report| report["plaintext_bytes"] == 0);
+            is_converted.then_some(()).ok_or(finished.get_stderr())
+        });
     });
     let report = check_history(&history.unwrap());
     println!("{report}");
