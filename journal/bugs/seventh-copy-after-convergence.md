@@ -17,5 +17,7 @@
   cores had none. The failure itself recurred in neither series.
 - **Replacement:** the check now begins once every peer has a stable view, all its neighbors and no pull. Its assertions and its duration are the same.
   A false suspicion, or a claim that has no pull yet, can still fail it on a starved host.
+- **A seventh copy after a refill** in one audit is not explained. In 4 runs, 12 peers with 600 chunks lost 2 peers: alone, with a restart of all others, and with random
+  pauses of 0.7 s or 1.8 s. Scans every 0.3 s found no chunk above 6 copies. Returning or wiped peers and tiers were not tried.
 - **Cost (reasoned):** a lagging peer sends about one more batch of gossip for each segment that it claims or is sent.
 - **Test:** `uploads_to_hosts_with_unequal_lag_are_filled_without_a_seventh_copy`.
