@@ -93,7 +93,6 @@ def test_slow_checks_delay_no_write_and_end_with_their_callers(tmp_path):
         wait_until(lambda: count_check_threads(cluster) == 0, "the end of the checks", 30)
 
 
-@expect_failure(reason="a witness spends its time limit on trailers, and re-hashes no chunk")
 def test_first_drop_on_busy_disks_removes_a_surplus_copy(tmp_path):
     directory = tmp_path / "cluster"
     with start_cluster(directory, 7, *CLUSTER_OPTIONS) as cluster:
@@ -105,8 +104,8 @@ def test_first_drop_on_busy_disks_removes_a_surplus_copy(tmp_path):
                 shutil.copy(source, chunk_directory)
     assert len(list_chunk_files(directory)) == 7 * SEGMENT_CHUNK_COUNT
 
-    # A witness has 6 s, which suffices for several re-hashes but not for 16 trailers. So the
-    # attempts with 64, 32 and 16 chunks fail, which takes over 19 s.
+    # A witness has 6 s, which suffices for several re-hashes but not for 16 trailers. If it read
+    # the trailers first, the attempts with 64, 32 and 16 chunks would fail, which takes over 19 s.
     variables = build_disk_variables(tmp_path, seek_ms=400) | {"SEEK_EVERY_READ": "1"}
     deadline = time.monotonic() + 19
     with start_cluster(directory, 7, **variables):

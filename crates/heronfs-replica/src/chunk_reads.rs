@@ -1,12 +1,19 @@
 //! The outstanding reads of local chunks, for a witness's reply, a drop or a comparison.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use heronfs_proto::replica::WitnessRequest;
 use heronfs_proto::{BootTime, ChunkBitmap, Contact, SegmentHashes, SegmentId};
 use heronfs_ring::View;
 
 use crate::{ChunkRead, ChunkReadResult, ReadId, ReplicaControl, ReplicaOutput};
+
+/// A witness confirms the chunks that it has read by then. A slow disk could not finish a segment
+/// before the dropper's timeout of 10 s, and would repeat the work for ever.
+const TIME_LIMIT: Duration = Duration::from_secs(6);
+/// A dropper reads for longer, because it can compare a digest only if it has all of its hashes.
+const DROP_TIME_LIMIT: Duration = Duration::from_secs(8);
 
 #[derive(Debug)]
 pub(crate) enum ReadPurpose {
@@ -60,7 +67,15 @@ impl ReplicaControl {
         purpose: ReadPurpose,
     ) {
         let reads = &mut self.reads;
-        let read = ChunkRead { id: ReadId(reads.next_id), segment_id, chunks, chunks_to_verify };
+        let time_limit =
+            if matches!(purpose, ReadPurpose::Drop(_)) { DROP_TIME_LIMIT } else { TIME_LIMIT };
+        let read = ChunkRead {
+            id: ReadId(reads.next_id),
+            segment_id,
+            chunks,
+            chunks_to_verify,
+            time_limit,
+        };
         reads.next_id += 1;
         reads.comparison_count += usize::from(matches!(purpose, ReadPurpose::Comparison(..)));
         reads.pending.insert(read.id, (read, purpose));

@@ -236,9 +236,10 @@ impl ReplicaControl {
         let segment = &mut self.table[index];
         let activity = segment.activity_mut();
         let marked = std::mem::take(&mut activity.marked);
+        // A part is confirmed if the witnesses' disks are busy, and a pause would not make it larger.
         if confirmed_chunks == plan.chunks {
             activity.drop_backoff = Backoff::default();
-        } else {
+        } else if confirmed_chunks == 0 {
             activity.drop_backoff.record_failure(now, &mut self.rng);
         }
         segment.held |= marked;

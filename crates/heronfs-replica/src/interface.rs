@@ -1,5 +1,7 @@
 //! The inputs and outputs of [`crate::ReplicaControl`].
 
+use std::time::Duration;
+
 use heronfs_proto::admin::{COPY_HISTOGRAM_BUCKETS, SegmentAtRisk};
 use heronfs_proto::index::BlobStatus;
 use heronfs_proto::replica::ReplicaMessage;
@@ -103,6 +105,8 @@ pub struct ChunkRead {
     pub chunks: ChunkBitmap,
     /// The chunks whose data to re-hash.
     pub chunks_to_verify: ChunkBitmap,
+    /// The chunks are read in increasing order, until this time has passed.
+    pub time_limit: Duration,
 }
 
 /// The result of a [`ChunkRead`].

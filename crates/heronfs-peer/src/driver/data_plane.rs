@@ -1,7 +1,8 @@
 //! The state that transfers, reads and disk work share. None of it runs on the control thread.
 
+use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use heronfs_exchange::{DiskClass, DiskJob};
@@ -20,11 +21,10 @@ use super::pull::SharedPullState;
 use super::running_writes::RunningWrites;
 use crate::{PeerCore, PeerInput};
 
-/// A witness confirms the chunks that it has re-hashed by then. A slow disk could not finish a
-/// segment before the dropper's timeout of 10 s, and would repeat the work for ever.
-const VERIFY_TIME_LIMIT: Duration = Duration::from_secs(6);
-/// Each trailer can need a seek, so this many delay other reads about as much as one chunk does.
-const TRAILERS_PER_JOB: usize = 8;
+/// A job of a [`ChunkRead`] re-hashes this many chunks, because each job waits seconds behind busy readers.
+const MAX_CHUNKS_PER_JOB: usize = 16;
+/// It starts no further chunk after this long, which bounds the delay of those readers.
+const MAX_JOB_DURATION: Duration = Duration::from_secs(1);
 
 /// Work for the control thread, which owns the [`PeerCore`].
 #[expect(clippy::large_enum_variant, reason = "the large variant is the frequent one")]
@@ -136,18 +136,7 @@ impl DataPlane {
 
     /// Re-hashes a chunk from the disk, and withdraws it if it is corrupt, unreadable or missing.
     pub(super) async fn verify_chunk(&self, class: DiskClass, chunk_id: ChunkId) -> VerifyOutcome {
-        let verify = move |store: &Store| {
-            let result = store.verify_chunk(chunk_id);
-            let outcome = classify_check(store, chunk_id, &result);
-            match result {
-                Err(error) if outcome == VerifyOutcome::Lost => {
-                    tracing::error!(%chunk_id, %error, "withdrawing a chunk");
-                }
-                Ok(()) | Err(StoreError::NotFound(_)) => {}
-                Err(error) => tracing::warn!(%chunk_id, %error, "cannot re-hash a chunk"),
-            }
-            outcome
-        };
+        let verify = move |store: &Store| verify_stored_chunk(store, chunk_id);
         let Some(disk) = self.disks.find_disk(chunk_id) else { return VerifyOutcome::Unknown };
         let byte_count = disk.store().get_chunk_length(chunk_id).unwrap_or(0).into();
         let job = DiskJob { class, byte_count, is_write: false };
@@ -168,45 +157,78 @@ impl DataPlane {
 
     /// Performs a [`crate::PeerOutput::ReadChunks`].
     pub(super) async fn read_chunks(self: Arc<Self>, read: ChunkRead) {
-        let ChunkRead { id, segment_id, chunks, chunks_to_verify } = read;
-        let deadline = BootTime::now() + VERIFY_TIME_LIMIT;
-        let class = DiskClass::Replication(TrafficClass::Background);
-        let mut result = ChunkReadResult { id, hashes: SegmentHashes::default(), intact: 0 };
-        for disk in self.disks.list_disks() {
-            let chunk_ids = disk.list_stored_chunks(segment_id, chunks);
-            for batch in
-                chunk_ids.chunks(TRAILERS_PER_JOB).take_while(|_| BootTime::now() < deadline)
-            {
-                result.hashes.extend(self.read_chunk_hashes(disk, class, batch.to_vec()).await);
-            }
-        }
-        let chunk_ids = segment_id.list_chunks(chunks_to_verify);
-        for chunk_id in chunk_ids.take_while(|_| BootTime::now() < deadline) {
-            if self.verify_chunk(class, chunk_id).await == VerifyOutcome::Intact {
-                result.intact |= chunk_id.bit();
-            }
-        }
+        let deadline = BootTime::now() + read.time_limit;
+        let reads = self.disks.list_disks().iter().map(|disk| self.read_disk(disk, read, deadline));
+        let hashes: SegmentHashes =
+            futures::future::join_all(reads).await.into_iter().flatten().collect();
+        let intact = hashes.get_chunks() & read.chunks_to_verify;
+        let result = ChunkReadResult { id: read.id, hashes, intact };
         self.core.send_input(PeerInput::ChunksRead(result)).await;
     }
 
-    /// Returns the hash in each readable trailer, and withdraws the chunks that are lost.
-    async fn read_chunk_hashes(
+    /// Returns the hash of each chunk of `read` on `disk` that passes its check before `deadline`, and
+    /// withdraws those that are lost.
+    async fn read_disk(
         &self,
         disk: &Disk,
-        class: DiskClass,
-        chunk_ids: Vec<ChunkId>,
+        read: ChunkRead,
+        deadline: BootTime,
     ) -> Vec<(ChunkId, Hash)> {
-        let byte_count = (chunk_ids.len() * BLOCK_BYTES) as u64;
-        let read = move |store: &Store| {
-            Vec::from_iter(chunk_ids.into_iter().map(|id| (id, read_chunk_hash(store, id))))
+        let is_verified = move |chunk_id: ChunkId| read.chunks_to_verify & chunk_id.bit() != 0;
+        let get_bytes = |&chunk_id: &ChunkId| match is_verified(chunk_id) {
+            true => disk.store().get_chunk_length(chunk_id).unwrap_or(0).into(),
+            false => BLOCK_BYTES as u64,
         };
-        let job = DiskJob { class, byte_count, is_write: false };
-        let results = disk.run_chunk_job(job, read).await.unwrap_or_default();
-        for &(chunk_id, _) in results.iter().filter(|(_, it)| *it == Err(VerifyOutcome::Lost)) {
-            tracing::error!(%chunk_id, "withdrawing a chunk whose trailer is unreadable");
-            self.withdraw_chunk(disk, chunk_id).await;
+        let mut chunk_ids =
+            disk.list_stored_chunks(read.segment_id, read.chunks | read.chunks_to_verify);
+        let mut hashes = Vec::new();
+        while !chunk_ids.is_empty() && BootTime::now() < deadline {
+            let max_count = if is_verified(chunk_ids[0]) { MAX_CHUNKS_PER_JOB } else { usize::MAX };
+            let batch = chunk_ids[..chunk_ids.len().min(max_count)].to_vec();
+            let may_start = Arc::new(AtomicBool::new(true));
+            let may_cancel = may_start.clone();
+            let class = DiskClass::Replication(TrafficClass::Background);
+            let job =
+                DiskJob { class, byte_count: batch.iter().map(get_bytes).sum(), is_write: false };
+            let read_batch = move |store: &Store| {
+                let (end_time, mut results) =
+                    (deadline.min(BootTime::now() + MAX_JOB_DURATION), Vec::new());
+                let is_started = may_start.swap(false, Ordering::Relaxed);
+                for chunk_id in batch.into_iter().filter(|_| is_started) {
+                    let outcome =
+                        is_verified(chunk_id).then(|| verify_stored_chunk(store, chunk_id));
+                    results.push(match outcome {
+                        None | Some(VerifyOutcome::Intact) => read_chunk_hash(store, chunk_id),
+                        Some(outcome) => Err(outcome),
+                    });
+                    if BootTime::now() >= end_time {
+                        break;
+                    }
+                }
+                results
+            };
+            // A job that has started is awaited, because it may remove a corrupt chunk.
+            let mut running = pin!(disk.run_chunk_job(job, read_batch));
+            let results = match tokio::time::timeout(deadline - BootTime::now(), &mut running).await
+            {
+                Ok(results) => results,
+                Err(_) if may_cancel.swap(false, Ordering::Relaxed) => None,
+                Err(_) => running.await,
+            };
+            let Some(results) = results else { break };
+            for (chunk_id, result) in Vec::from_iter(chunk_ids.drain(..results.len()).zip(results))
+            {
+                match result {
+                    Ok(hash) => hashes.push((chunk_id, hash)),
+                    Err(VerifyOutcome::Lost) => {
+                        tracing::error!(%chunk_id, "withdrawing a corrupt or unreadable chunk");
+                        self.withdraw_chunk(disk, chunk_id).await;
+                    }
+                    Err(_) => {}
+                }
+            }
         }
-        results.into_iter().filter_map(|(chunk_id, hash)| Some((chunk_id, hash.ok()?))).collect()
+        hashes
     }
 
     /// Performs a [`crate::PeerOutput::Withdraw`]. The chunk scan restores each intact file.
@@ -256,6 +278,19 @@ pub(super) enum VerifyOutcome {
     Lost,
     /// The chunk was deleted or withdrawn meanwhile, or the check could not run.
     Unknown,
+}
+
+fn verify_stored_chunk(store: &Store, chunk_id: ChunkId) -> VerifyOutcome {
+    let result = store.verify_chunk(chunk_id);
+    let outcome = classify_check(store, chunk_id, &result);
+    match result {
+        Err(error) if outcome == VerifyOutcome::Lost => {
+            tracing::error!(%chunk_id, %error, "withdrawing a chunk");
+        }
+        Ok(()) | Err(StoreError::NotFound(_)) => {}
+        Err(error) => tracing::warn!(%chunk_id, %error, "cannot re-hash a chunk"),
+    }
+    outcome
 }
 
 /// Returns the hash in the trailer of `chunk_id`, or what the failure says about the copy.

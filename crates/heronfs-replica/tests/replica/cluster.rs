@@ -85,6 +85,8 @@ pub struct Cluster {
     pub pull_check_count: usize,
     pub checked_blob_count: usize,
     pub drop_count: usize,
+    /// The most chunks that one read re-hashes.
+    pub max_verified_count: usize,
     pub verified_chunk_count: usize,
     pub message_count: usize,
     /// The distinct successive copy counts of each chunk on the disks of running peers.
@@ -136,6 +138,7 @@ impl Cluster {
             pull_check_count: 0,
             checked_blob_count: 0,
             drop_count: 0,
+            max_verified_count: usize::MAX,
             verified_chunk_count: 0,
             message_count: 0,
             histories: BTreeMap::new(),
@@ -447,7 +450,16 @@ impl Cluster {
             ReplicaOutput::CancelPull(chunk_id) => {
                 ReplicaInput::PullFinished { chunk_id, stored_length: None }
             }
-            ReplicaOutput::ReadChunks(ChunkRead { id, segment_id, chunks, chunks_to_verify }) => {
+            ReplicaOutput::ReadChunks(ChunkRead {
+                id,
+                segment_id,
+                chunks,
+                chunks_to_verify,
+                ..
+            }) => {
+                let chunk_ids =
+                    segment_id.list_chunks(chunks_to_verify).take(self.max_verified_count);
+                let chunks_to_verify = chunk_ids.map(|id| id.bit()).sum();
                 let hash = Hash([peer.foreign.contains(&segment_id).into(); 32]);
                 let mut intact =
                     if peer.corrupt.contains(&segment_id) { 0 } else { chunks_to_verify };

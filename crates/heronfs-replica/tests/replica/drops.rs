@@ -194,3 +194,13 @@ fn guest_takes_a_proposal_only_from_a_subscriber_and_counts_the_witnesses_itself
         assert_eq!(cluster.drop_count > 0, is_dropped, "{member_count} members, {is_subscriber}");
     }
 }
+
+#[test]
+fn drop_that_busy_witnesses_confirm_in_part_continues_without_a_backoff() {
+    let (mut cluster, segment_id) = (Cluster::new(1, 7), create_segment_id(1));
+    cluster.peers.iter_mut().for_each(|peer| _ = peer.disk.insert(segment_id, u64::MAX));
+    cluster.max_verified_count = 2;
+    cluster.start_all();
+    cluster.advance_time(seconds(100));
+    assert_eq!(cluster.drop_count, 64);
+}

@@ -17,9 +17,6 @@ use crate::content::select_chunks;
 use crate::event::LocalEvent;
 use crate::{HostId, RetirementStart, Simulation};
 
-/// The daemon's witness confirms the chunks that it has started to read within this time.
-const VERIFY_TIME_LIMIT: Duration = Duration::from_secs(6);
-
 /// The token of an upload that has other content. No call has it, so the reply is discarded.
 pub(super) const FORGED_UPLOAD_TOKEN: CallToken = CallToken::MAX / 2;
 
@@ -245,13 +242,13 @@ impl Simulation {
 
     /// The trailers are read without time of the device.
     pub(super) fn begin_verification(&mut self, host_id: HostId, read: ChunkRead) {
-        let state = Verification { read, read_chunks: 0, deadline: self.now + VERIFY_TIME_LIMIT };
+        let state = Verification { read, read_chunks: 0, deadline: self.now + read.time_limit };
         self.continue_verification(host_id, Box::new(state));
     }
 
     pub(super) fn continue_verification(&mut self, host_id: HostId, mut state: Box<Verification>) {
         let Verification { read, read_chunks, deadline } = *state;
-        let ChunkRead { id, segment_id, chunks, chunks_to_verify } = read;
+        let ChunkRead { id, segment_id, chunks, chunks_to_verify, .. } = read;
         let next_id = segment_id.list_chunks(chunks_to_verify & !read_chunks).next();
         if let Some(chunk_id) = next_id.filter(|_| self.now < deadline) {
             state.read_chunks |= chunk_id.bit();
