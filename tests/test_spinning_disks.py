@@ -1,4 +1,4 @@
-"""Holders whose disks need a seek for each chunk. Only `pytest.fail` is an expected failure."""
+"""Holders whose disks need a seek for each chunk."""
 
 import json
 import os
@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from local_cluster import start_cluster, wait_until
-from test_known_issues import check_equal, expect_failure
+from test_known_issues import check_equal
 
 CHUNK_BYTES = 64 << 10
 CLUSTER_OPTIONS = ("--chunk-size", CHUNK_BYTES)
