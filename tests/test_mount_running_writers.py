@@ -1,4 +1,4 @@
-"""The attributes and the protection of a file while a process has uncommitted writes to it."""
+"""The attributes, protection and lock of a file to which a process has uncommitted writes."""
 
 import os
 
@@ -23,6 +23,19 @@ def test_chmod_beside_a_writer_is_stored_at_once_and_is_not_repeated(
         (second_directory / "log").chmod(0o600)
         assert writer.run_call("close", descriptor) is None
     assert (second_directory / "log").stat().st_mode & 0o777 == 0o600
+
+
+@pytest.mark.parametrize("flags", [0, os.O_TRUNC])
+def test_lock_holder_erases_no_version_of_a_client_that_takes_no_lock(directory, flags):
+    directory.write_remote("file", b"old")
+    with LockProcess() as holder:
+        lock = holder.open_file(directory / "file")
+        assert holder.run_call("wait_for_lock", lock, "flock", "EX") is None
+        descriptor = holder.open_file(directory / "file", os.O_WRONLY | flags)
+        assert holder.run_call("write", descriptor, b"new") == 3
+        directory.write_remote("file", b"remote")
+        assert holder.run_call("close", descriptor) == "ESTALE"
+    assert directory.read_remote("file") == b"remote"
 
 
 @pytest.fixture

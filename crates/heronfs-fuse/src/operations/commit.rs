@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use fuser::Errno;
 use heronfs_client::{
-    Attributes, Client, Condition, Entry, Error, ErrorKind, RemotePath, StoredContent, WriteOptions,
+    Attributes, Client, Condition, Entry, Error, ErrorKind, LockMode, RemotePath, StoredContent,
+    WriteOptions,
 };
 use heronfs_proto::index::{IndexError, OpenFileId, UnixTime};
 use heronfs_proto::{BLOCK_BYTES, BootTime};
@@ -170,8 +171,18 @@ impl FileSystem {
                 _ => None,
             };
             let known = inode.lock_state().entry().clone();
+            let lock_mode = self.find_required_lock(inode).and_then(|node_lock| node_lock.mode());
+            let is_locked = lock_mode == Some(LockMode::Exclusive);
             let commit = |stored| {
-                Self::commit_content(client, &path, &known, stored, draft, options.clone())
+                Self::commit_content(
+                    client,
+                    &path,
+                    &known,
+                    stored,
+                    draft,
+                    is_locked,
+                    options.clone(),
+                )
             };
             let conflict = match content.upload_and_commit(draft.length, commit).await {
                 Err(Error::Index(IndexError::NoSuchNode(_)))
@@ -224,13 +235,14 @@ impl FileSystem {
     }
 
     /// Commits `stored`, the content of `draft`. After `O_TRUNC`, it also replaces the whole files that
-    /// other clients have stored since the version `known`.
+    /// other clients have stored since the version `known`, unless the file `is_locked` and they have bytes.
     async fn commit_content(
         client: &Client,
         path: &RemotePath,
         known: &Entry,
         mut stored: StoredContent,
         draft: &Draft,
+        is_locked: bool,
         mut options: WriteOptions,
     ) -> Result<Entry, Error> {
         let is_exclusive = matches!(options.condition, Condition::Reserved(_));
@@ -249,7 +261,11 @@ impl FileSystem {
             options.condition = match client.stat(path).await {
                 Err(Error::Index(IndexError::NotFound(_))) => Condition::NoEntry,
                 Err(error) => return Err(error),
-                Ok(current) if can_replace(known, &current) && BootTime::now() < deadline => {
+                Ok(current)
+                    if can_replace(known, &current)
+                        && (!is_locked || current.size == 0)
+                        && BootTime::now() < deadline =>
+                {
                     Condition::Version(current.version)
                 }
                 Ok(_) => {
