@@ -88,8 +88,17 @@ impl<'a> ConditionalWrite<'a> {
     /// Call this once the content is stored, and before each attempt.
     pub async fn wait_for_earlier_writes(&self) -> S3Result<()> {
         let (client, path) = (self.client, &self.key.path);
-        let authorization =
-            async { client.check_writable(&path.volume).await.map_err(convert_error) };
+        // A request that will be refused cancels no other.
+        let authorization = async {
+            client.check_writable(&path.volume).await.map_err(convert_error)?;
+            if matches!(self.precondition, Precondition::None) {
+                return Ok(());
+            }
+            match self.key.find_entry(client).await? {
+                Some(entry) => self.require_entry(&entry).map(drop),
+                None => self.evaluate_precondition().await.map(drop),
+            }
+        };
         let result =
             tokio::time::timeout(client.timeout(), self.ticket.wait_for_commit(authorization))
                 .await;
