@@ -98,3 +98,12 @@ def test_snapshot_restoration_that_stops_removes_no_added_file(snapshot_director
     snapshot_directory.write_remote("tree/added", b"content")
     stop_restoration(snapshot_directory)
     assert snapshot_directory.read_remote("tree/added") == b"content"
+
+
+def test_snapshot_restoration_that_stops_leaves_no_later_journal_of_a_database(snapshot_directory):
+    for name in ("opened/file-journal", "added-journal"):
+        snapshot_directory.write_remote(f"tree/{name}", b"content")
+    stop_restoration(snapshot_directory)
+    path = f"{snapshot_directory.remote_path}/tree/opened/file-journal"
+    assert snapshot_directory.cluster.run("stat", path, check=False).returncode == 3
+    assert snapshot_directory.read_remote("tree/added-journal") == b"content"

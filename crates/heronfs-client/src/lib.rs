@@ -101,7 +101,7 @@ pub use read::{
 };
 pub use seeds::SeedResolver;
 pub use sequence::Splice;
-pub use snapshots::{Difference, RestorationSummary};
+pub use snapshots::{Difference, RestorationSummary, SQLITE_JOURNAL_SUFFIXES};
 pub use write::{
     BackingFile, DirectoryReservation, NameReservation, PERMISSION_BITS, PutItem, PutSource,
     SpooledContent, StoredContent, TreePath, Upload, hash_file, read_attributes,

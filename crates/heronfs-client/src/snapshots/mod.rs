@@ -11,7 +11,7 @@ use heronfs_proto::index::{
 use heronfs_proto::path::{Name, RemotePath};
 
 pub use self::difference::Difference;
-pub use self::restoration::RestorationSummary;
+pub use self::restoration::{RestorationSummary, SQLITE_JOURNAL_SUFFIXES};
 use crate::error::expect_reply;
 use crate::namespace::flatten_pages;
 use crate::{Client, Result};

@@ -15,6 +15,8 @@ use super::difference::copy_visible_metadata;
 use crate::{Client, CopyCounter, Error, ErrorKind, Result, WriteOptions, has_same_content};
 
 const MAX_CONCURRENT_CHANGES: usize = 128;
+/// SQLite appends these to the name of a database.
+pub const SQLITE_JOURNAL_SUFFIXES: [&str; 3] = ["-journal", "-wal", "-shm"];
 
 /// What [`Client::restore_snapshot`] has changed.
 #[derive(Clone, Debug, Default)]
@@ -63,7 +65,6 @@ impl Client {
             }
         };
         self.restrict_directory(&target, &self.stat(&target).await?, &root).await?;
-        // A name must be free before it gets another type.
         let mut removed_count = self.remove_added_entries(&source, &target, true).await?;
         // No file is exposed in a directory with other permissions, also after an interruption.
         let mut restored_count = self.prepare_directories(&source, &target).await?;
@@ -91,12 +92,31 @@ impl Client {
         self.create_snapshot(directory, &name).await.map(Some)
     }
 
-    /// With `is_type_change`, removes only the entries at whose paths the snapshot has another type.
+    /// Returns whether the added entry `pair` must be removed before the files of `source` are copied. A
+    /// name must be free before it gets another type, and SQLite would apply a journal to its database.
+    async fn blocks_restoration(&self, source: &RemotePath, pair: &Difference) -> Result<bool> {
+        let find_entry = |path: RemotePath| async move {
+            match self.stat(&path).await {
+                Err(Error::Index(IndexError::NotFound(_))) => Ok(None),
+                result => result.map(Some),
+            }
+        };
+        let database = SQLITE_JOURNAL_SUFFIXES.iter().find_map(|it| pair.path.strip_suffix(it));
+        let database = database.filter(|path| !pair.is_directory() && !path.ends_with('/'));
+        if let Some(path) = database.and_then(|path| source.join(path).ok())
+            && find_entry(path).await?.is_some_and(|entry| entry.is_file())
+        {
+            return Ok(true);
+        }
+        Ok(find_entry(source.join(&pair.path)?).await?.is_some())
+    }
+
+    /// With `is_first_pass`, removes only the entries that [`Self::blocks_restoration`] selects.
     async fn remove_added_entries(
         &self,
         source: &RemotePath,
         target: &RemotePath,
-        is_type_change: bool,
+        is_first_pass: bool,
     ) -> Result<u64> {
         let mut removed_prefix: Option<String> = None;
         let is_removal_root = move |pair: &Difference| {
@@ -108,11 +128,8 @@ impl Client {
             is_root
         };
         self.apply_to_pairs(source, target, is_removal_root, |pair| async move {
-            if is_type_change {
-                match self.stat(&source.join(&pair.path)?).await {
-                    Err(Error::Index(IndexError::NotFound(_))) => return Ok(0),
-                    result => result?,
-                };
+            if is_first_pass && !self.blocks_restoration(source, &pair).await? {
+                return Ok(0);
             }
             let mode = if pair.is_directory() { RemoveMode::Recursive } else { RemoveMode::File };
             match self.remove(&target.join(&pair.path)?, mode, Condition::Always).await {

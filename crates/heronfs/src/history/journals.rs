@@ -3,7 +3,7 @@
 //! Only the names identify them: the commits and removals of a transaction that `rm -r` follows at
 //! once have the same order and timing as those of `cp -r` and `rm -r`.
 
-use heronfs_client::{Client, has_same_content};
+use heronfs_client::{Client, SQLITE_JOURNAL_SUFFIXES, has_same_content};
 use heronfs_proto::index::{Entry, RetiredEntry, RetirementCause, UnixTime};
 use heronfs_proto::path::{RemotePath, VolumePath};
 
@@ -11,13 +11,12 @@ use super::{Removals, Tree, find_entries, quote_path};
 use crate::exit::RestoreError;
 use crate::spill::{SpillMap, SpillSet};
 
-/// SQLite appends these to the name of a database.
-const JOURNAL_SUFFIXES: [&str; 3] = ["-journal", WAL_SUFFIX, "-shm"];
 const WAL_SUFFIX: &str = "-wal";
 
 /// Returns the path of the database of `entry` at `path`, if that has the name of a journal.
 pub(super) fn get_database_path(path: &VolumePath, entry: &Entry) -> Option<VolumePath> {
-    let database = JOURNAL_SUFFIXES.iter().find_map(|suffix| path.as_str().strip_suffix(suffix))?;
+    let database =
+        SQLITE_JOURNAL_SUFFIXES.iter().find_map(|suffix| path.as_str().strip_suffix(suffix))?;
     database.parse().ok().filter(|_| entry.is_file() && !database.ends_with('/'))
 }
 
@@ -28,7 +27,7 @@ pub async fn require_no_later_journal(
     database: &RemotePath,
     time: UnixTime,
 ) -> anyhow::Result<()> {
-    let paths = JOURNAL_SUFFIXES.map(|suffix| format!("{}{suffix}", database.path.as_str()));
+    let paths = SQLITE_JOURNAL_SUFFIXES.map(|suffix| format!("{}{suffix}", database.path.as_str()));
     let paths = paths.iter().filter_map(|path| path.parse().ok());
     let mut journals = find_entries(client, database, paths).await?.into_items();
     let Some((path, _)) = journals.find(|(_, it)| it.is_file() && it.size > 0 && it.created > time)
