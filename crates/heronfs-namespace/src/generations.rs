@@ -4,7 +4,7 @@
 //! generation. So the first command of each generation skips blob, version, node and sequence numbers
 //! in proportion to the time since the previous one began, which exceeds what any log can have issued.
 //! After a forced recovery, the lost log may have skipped too. So from level 4 the numbers then continue
-//! at the Unix time in microseconds, and a later recovery from the same state has greater ones.
+//! at the microseconds since 2024, and a later recovery from the same state has greater ones.
 //! The serials of machines have too few bits for that, so they continue at a random one.
 
 use std::time::Duration;
@@ -26,7 +26,10 @@ const MIN_RANDOM_SKIP: u64 = 1 << 36;
 /// A longer generation, or a wrong clock, gives a random skip, so that the numbers cannot run out.
 const MAX_GENERATION_AGE: Duration = Duration::from_secs(4 * 365 * 86_400);
 
-/// No number continues at a later Unix time in microseconds, which is in the year 2112.
+/// The start of 2024. It precedes each volume by enough for a few random skips. It is no earlier, because
+/// each snapshot takes a range that is as long as the last number.
+const TIME_NUMBER_ORIGIN: UnixTime = UnixTime(1_704_067_200_000_000_000);
+/// No number continues at more microseconds since then, which is in the year 2166.
 const MAX_TIME_NUMBER: u64 = 1 << 52;
 
 /// The counters of a state after the skip of its current generation.
@@ -95,7 +98,7 @@ impl WritableState<'_> {
             Some(header.wall_time.measure_since(start.time)).filter(|it| *it < MAX_GENERATION_AGE);
         let nonce = member_id.0 ^ header.wall_time.0 as u64;
         let is_forced = self.rules >= ReplayRules::LEVEL_4 && header.is_reclaim_suspended;
-        let time_number = header.wall_time.measure_since(UnixTime(0)).as_micros() as u64;
+        let time_number = header.wall_time.measure_since(TIME_NUMBER_ORIGIN).as_micros() as u64;
         let min_number = Some(time_number).filter(|number| is_forced && *number < MAX_TIME_NUMBER);
         let skip_numbers = |current: u64, start: u64, convert: fn(&Duration) -> u128, min| {
             let target = age.map(|age| start + convert(&age) as u64).max(min);

@@ -4,9 +4,12 @@ use std::time::Duration;
 
 use heronfs_namespace::{Operation, Proposer};
 use heronfs_proto::consensus::{Generation, MemberId};
-use heronfs_proto::index::{BlobStatus, Entry, IndexRequest, Mutation, UnixTime, UploadRequest};
+use heronfs_proto::index::{
+    BlobStatus, Entry, IndexRequest, MAX_SNAPSHOTS, Mutation, UnixTime, UploadRequest,
+};
 
 use crate::fixture::*;
+use crate::snapshots::build_creation;
 
 const HOUR: Duration = Duration::from_secs(3600);
 
@@ -101,5 +104,16 @@ fn each_forced_recovery_from_one_state_issues_larger_numbers_than_the_earlier_on
         let last = write_files(&mut group, time, 10 * generation + 1, generation).remove(2);
         previous = (last.version.0, group.get_volume_info().sequence);
         assert!(previous.0 < 1 << 53);
+    }
+}
+
+#[test]
+fn volume_has_numbers_for_all_of_its_snapshots_after_a_forced_recovery() {
+    let mut group = restore_image();
+    group.start_epoch(1, &[0]);
+    start_generation(&group, 2, 2);
+    for index in 0..MAX_SNAPSHOTS / 256 {
+        let creations = (0..256).map(|number| build_creation("", &format!("{index}-{number}")));
+        assert!(group.apply_batch(creations.collect()).iter().all(Result::is_ok), "batch {index}");
     }
 }
