@@ -21,3 +21,10 @@ The budget is not applied while a source delays the pulls, because another claim
 
 The first budget also counted last copies. A lying peer can invent those and stall their pulls, which gave its neighbors a rate of 0 and filled their budgets with
 chunks that do not exist. `chunks_that_do_not_exist_do_not_stop_the_repair_of_their_segment` caught that, and last copies are now exempt.
+
+## Results (simulated)
+
+- `heronfs-sim --bad-holders`, seeds 0 to 799: in 799 every chunk had 3 to 6 copies again, after a median of 26 s and at most 580 s. Seed 242 failed before that phase, with an index
+  whose recovery waited for two voters with damaged disks; that was not traced. The runs have no volume without an index, which only the tests of replica control cover.
+- `campus --peers 400 --files 2400 --readers 30 outage weekend --volumes 20 --with-return`, seeds 1 to 3: the old and the new rules repair the same bytes, 1.2 GB in the first and none in the others.
+  That is too little to show a cost. A night of 4,000 peers had not ended after 20 minutes of CPU time in a debug build, so **the cost at that size is not measured.**
