@@ -135,10 +135,7 @@ def test_path_reaches_a_replaced_directory_at_once(directory, second_directory, 
 def copy_into_directory(path: Path) -> None:
     """Opens the directory as `cp FILE DIR` does, for which the kernel sends only lookups."""
     descriptor = os.open(path.parent, os.O_PATH | os.O_DIRECTORY)
-    file_descriptor = os.open(path.name, os.O_WRONLY | os.O_TRUNC, dir_fd=descriptor)
-    # The `close` of a truncation without writes is not always an acknowledgement.
-    os.fsync(file_descriptor)
-    os.close(file_descriptor)
+    os.close(os.open(path.name, os.O_WRONLY | os.O_TRUNC, dir_fd=descriptor))
     os.close(descriptor)
 
 
