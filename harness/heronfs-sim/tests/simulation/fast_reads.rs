@@ -473,6 +473,12 @@ fn jobs_of_one_host_get_equal_shares_of_its_link() {
     assert!(slowdowns.iter().all(|it| worst_slowdown - it < 0.05), "{slowdowns:?}");
 }
 
+#[test]
+fn slow_consumer_uses_no_more_memory_than_a_fast_one() {
+    let peak_mib = run_scenario("slow-consumer", 16).peak_mib;
+    assert!(peak_mib < 320, "{peak_mib} MiB");
+}
+
 fn describe_percentiles(mut slowdowns: Vec<f64>) -> String {
     slowdowns.sort_by(f64::total_cmp);
     let [p50, p90, p99] = [50, 90, 99].map(|percent| slowdowns[slowdowns.len() * percent / 100]);
