@@ -2,7 +2,8 @@
 
 use std::ffi::OsString;
 use std::fs::File;
-use std::path::{Path, PathBuf};
+use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::SystemTime;
@@ -61,11 +62,12 @@ fn build_write_options(is_exclusive: bool) -> WriteOptions {
     WriteOptions { condition, ..WriteOptions::default() }
 }
 
-fn open_local_file(path: &Path) -> Result<(File, u64)> {
-    let result = File::open(path).and_then(|file| Ok((file.metadata()?.len(), file)));
-    let (length, file) =
-        result.map_err(|cause| Error::from_io(format!("cannot open {}", path.display()), cause))?;
-    Ok((file, length))
+/// The open of a FIFO or of a network file can block, and a cancellation waits for the end of a poll.
+async fn open_local_file(path: PathBuf) -> Result<(u64, File)> {
+    let context = format!("cannot open {}", path.display());
+    let open = move || File::open(path).and_then(|file| Ok((file.metadata()?.len(), file)));
+    let result = tokio::task::spawn_blocking(open).await.map_err(io::Error::from);
+    result.and_then(|result| result).map_err(|cause| Error::from_io(context, cause))
 }
 
 /// The index reports a path through a symbolic link as absent. Returns `ELOOP` for it instead, because
@@ -278,7 +280,7 @@ impl PythonClient {
         self.build_transfer(path, move |client, path| {
             let local_path = local_path.clone();
             async move {
-                let (file, length) = open_local_file(&local_path)?;
+                let (length, file) = open_local_file(local_path).await?;
                 let content =
                     client.start_upload(&path.volume, length).finish_with_file(file).await?;
                 let attributes = content.file_attributes.clone();

@@ -231,6 +231,7 @@ class BulkFileSystem(AsyncFileSystem):
             max_depth=maxdepth,
             is_literal=assume_literal,
             is_file=options.get("version") is not None,
+            ignores_absence=on_error == "ignore",
         )
         await self._run_transfers(
             transfers, self._ensure_directory, copy_file, callback, batch_size, options

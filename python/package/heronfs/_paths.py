@@ -125,7 +125,8 @@ def is_sequence(paths: Any) -> bool:
 
 
 def has_trailing_slash(path: Any) -> bool:
-    return str(stringify_path(path)).endswith("/")
+    """As for `cp`, a final `.` or `..` is equivalent: it gives a directory no name to copy."""
+    return posixpath.basename(stringify_path(path)) in ("", ".", "..")
 
 
 def build_absence_error(path: Any) -> FileNotFoundError:
@@ -266,6 +267,7 @@ async def plan_transfers(
     max_depth: int | None,
     is_literal: bool = False,
     is_file: bool = False,
+    ignores_absence: bool = False,
 ) -> list[Transfer]:
     """Pair sources with destinations, by the rules of fsspec's "Copying files and directories".
 
@@ -295,6 +297,8 @@ async def plan_transfers(
         if not is_file and (pattern or is_recursive or not is_list):
             modes = await expand_source(source_tree, path, pattern, is_recursive, max_depth)
         if not modes:
+            if ignores_absence:
+                continue
             raise build_absence_error(path)
         # This path corresponds to `target`.
         base = path

@@ -8,6 +8,7 @@ the keys and nonces of the parent. So the child loads another copy, which has it
 from __future__ import annotations
 
 import atexit
+import ctypes
 import importlib.util
 import os
 import sys
@@ -21,10 +22,19 @@ if TYPE_CHECKING:
     from heronfs._native import Client
 
 LIBRARY_NAME = "heronfs._native"
+MFD_CLOEXEC = 1
+
+
+def create_memory_file(name: bytes) -> int:
+    """Like `os.memfd_create`, which a CPython that was built for an old glibc lacks, as conda's."""
+    descriptor: int = ctypes.CDLL(None, use_errno=True).memfd_create(name, MFD_CLOEXEC)
+    if descriptor < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()), "memfd_create")
+    return descriptor
 
 
 def load_library_copy(path: str, generation: int) -> ModuleType:
-    with open(os.memfd_create("heronfs-native"), "wb") as copy, open(path, "rb") as original:
+    with open(create_memory_file(b"heronfs-native"), "wb") as copy, open(path, "rb") as original:
         while os.sendfile(copy.fileno(), original.fileno(), None, 1 << 30):
             pass
         # The dynamic linker reuses a library whose path it knows, such as that of an ancestor.

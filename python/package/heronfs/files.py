@@ -225,6 +225,8 @@ class FileWriter(io.BufferedIOBase):
         self._failure: tuple[int, str] | None = None
         # The instruction during which the finalizer of a wrapper calls `write` and `close`.
         self._finalizer_site: object = None
+        # The instruction that has last called `readable`.
+        self._readable_site: object = None
         draft = Draft(fs.get_client(), path, mode)
         self._stream = compressor(draft, mode="w") if compressor else draft
         self._position = 0 if compressor else draft.tell()
@@ -243,9 +245,17 @@ class FileWriter(io.BufferedIOBase):
     def writable(self) -> bool:
         return True
 
+    def readable(self) -> bool:
+        self._readable_site = identify_call_site()
+        return False
+
     def seekable(self) -> bool:
-        """Only then does `TextIOWrapper` call `tell`, to place a byte order mark. `seek` fails."""
-        return True
+        """It is true only for the constructor of `TextIOWrapper`, which calls `readable` first.
+
+        Only then does that call `tell`, to place a byte order mark. Other callers would seek.
+        """
+        site, self._readable_site = self._readable_site, None
+        return site == identify_call_site()
 
     def tell(self) -> int:
         return self._position
