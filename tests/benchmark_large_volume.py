@@ -68,12 +68,14 @@ def report_index_size(cluster: Cluster, file_count: int) -> None:
 
 
 @contextmanager
-def repeat_operation(name: str, thread_count: int, operation: Callable[[], None]) -> Iterator[None]:
+def repeat_operation(
+    name: str, thread_count: int, operation: Callable[[], None], interval_s: float = 0
+) -> Iterator[None]:
     """Repeat `operation` until the exit, which reports its durations or raises its failure."""
     is_stopped, durations = threading.Event(), []
 
     def run_loop() -> None:
-        while not is_stopped.is_set():
+        while not is_stopped.wait(interval_s):
             start = time.monotonic()
             operation()
             durations.append(time.monotonic() - start)
