@@ -21,7 +21,7 @@ async fn require_copies(counter: &CopyCounter, nodes: [&Node; 2]) -> Result<(), 
     let mut entries = Vec::from_iter(nodes.into_iter().filter_map(|node| node.entry.as_deref()));
     entries.dedup_by(|left, right| left.blobs == right.blobs && has_same_content(left, right));
     for entry in entries.into_iter().filter(|entry| entry.is_file() && entry.size > 0) {
-        if counter.count_file_copies(entry).await? == 0 {
+        if !counter.has_live_copy(entry).await? {
             return Err(Error::Unavailable("a chunk has no live copy".to_owned()));
         }
     }

@@ -1,15 +1,20 @@
 //! `heronfs cp`
 
+use std::collections::HashMap;
+use std::iter;
+use std::sync::{Arc, Mutex};
+
 use anyhow::{anyhow, ensure};
 use clap::Args;
-use futures::future::{Either, ready, try_join};
+use futures::future::try_join;
 use futures::{TryStreamExt, stream};
 use heronfs_client::{Client, Error, ErrorKind, OpenOptions, WriteOptions, repeat_expired_upload};
 use heronfs_proto::index::{
     Attributes, DEFAULT_DIRECTORY_MODE, Entry, EntryKind, IndexError, ListedEntry, UnixTime,
     VersionId,
 };
-use heronfs_proto::path::RemotePath;
+use heronfs_proto::path::{RemotePath, VolumePath};
+use tokio::sync::RwLock;
 
 use crate::context::Context;
 use crate::exit::UsageError;
@@ -65,7 +70,7 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
     let renames = list_recent_renames(&client, &from, start_time).await?;
     let may_replace = !client.stat(&to).await.is_err_and(|it| it.kind() == ErrorKind::NotFound);
     copy_entry(&client, &from, &entry, &to, may_replace).await?;
-    let copy_descendant = async |ListedEntry { path, entry }| {
+    let copy_descendant = &async |ListedEntry { path, entry }| {
         let destination = to.join(path.strip_prefix(&from.path).unwrap_or_default())?;
         let source = from.with_path(path);
         // `cp -r /v/t/run /v/t` would write the entries of `run/run` over those of `run`.
@@ -84,13 +89,29 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
         Err(isolate_unavailable_file(error, probe).await.context(format!("cannot copy {source}")))
     };
     // A concurrent child would create its directory with the default mode, so another mode precedes it.
-    let prepare_copy = async |listed: ListedEntry| {
-        if listed.entry.is_directory() && listed.entry.mode != DEFAULT_DIRECTORY_MODE {
-            return anyhow::Ok(Either::Left(ready(Ok(copy_descendant(listed).await?))));
+    // The listing has a directory before its descendants, and its copy holds the lock until it ends.
+    let directory_locks = &Mutex::new(HashMap::<VolumePath, Arc<RwLock<()>>>::new());
+    let get_locks = || directory_locks.lock().expect("no copy panics");
+    let prepare_copy = |listed: ListedEntry| {
+        let ancestors = iter::successors(listed.path.parent(), VolumePath::parent);
+        let ancestor_locks =
+            Vec::from_iter(ancestors.filter_map(|it| get_locks().get(&it).cloned()));
+        let has_other_mode =
+            listed.entry.is_directory() && listed.entry.mode != DEFAULT_DIRECTORY_MODE;
+        let own_lock = has_other_mode.then(|| {
+            let lock = get_locks().entry(listed.path.clone()).or_default().clone();
+            (listed.path.clone(), lock.try_write_owned())
+        });
+        async move {
+            for lock in ancestor_locks {
+                drop(lock.read().await);
+            }
+            let result = copy_descendant(listed).await;
+            own_lock.inspect(|(path, _)| drop(get_locks().remove(path)));
+            result
         }
-        Ok(Either::Right(copy_descendant(listed)))
     };
-    let results = client.list(&from, true).err_into().and_then(prepare_copy);
+    let results = client.list(&from, true).err_into().map_ok(prepare_copy);
     let concurrency = if is_transfer { MAX_CONCURRENT_TRANSFERS } else { MAX_CONCURRENT_COPIES };
     let mut summary = TransferSummary::collect(results.try_buffer_unordered(concurrency)).await?;
     // The cursor of a listing is a path, so it misses an entry that is moved behind it.

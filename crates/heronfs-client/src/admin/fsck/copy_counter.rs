@@ -103,6 +103,16 @@ impl CopyCounter {
 
     /// Returns the least number of live copies, up to 3, that a chunk of the file `entry` has.
     pub async fn count_file_copies(&self, entry: &Entry) -> Result<usize> {
+        self.count_copies_up_to(entry, MIN_COPIES.into()).await
+    }
+
+    /// Returns whether each chunk of the file `entry` has a live copy.
+    pub async fn has_live_copy(&self, entry: &Entry) -> Result<bool> {
+        Ok(self.count_copies_up_to(entry, 1).await? > 0)
+    }
+
+    /// A count below `max_count` is confirmed by a check that waits for each silent holder again.
+    async fn count_copies_up_to(&self, entry: &Entry, max_count: usize) -> Result<usize> {
         let chunks = list_file_chunks(self.client().parameters().chunk_size, entry);
         let segments = BTreeMap::from_iter(chunks.into_iter().map(|(id, it)| (id, it.chunks)));
         let copies = Box::pin(self.count_copies(&segments)).await?;
@@ -112,10 +122,10 @@ impl CopyCounter {
         };
         let chunk_ids = segments.iter().flat_map(|(id, chunks)| id.list_chunks(*chunks));
         let min_count = chunk_ids.map(count_chunk_copies).min();
-        match min_count.filter(|&count| count < MIN_COPIES.into()) {
+        match min_count.filter(|&count| count < max_count) {
             // That check also finds copies that are too recent for gossip, or behind a cut link.
             Some(count) if !Box::pin(self.client().has_required_copies(entry)).await => Ok(count),
-            _ => Ok(MIN_COPIES.into()),
+            _ => Ok(max_count),
         }
     }
 
