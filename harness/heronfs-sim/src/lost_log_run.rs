@@ -133,7 +133,8 @@ impl Run {
 
             let restored_count = self.simulation.random.random_range(7..=TARGET_VOTER_COUNT);
             let others = voters.get(restored_count..).unwrap_or_default();
-            if self.draw_event(0.7) {
+            let has_late_voters = self.draw_event(0.7) && !others.is_empty();
+            if has_late_voters {
                 self.apply_to_each(others, Simulation::power_off);
             }
             for (&host_id, image) in voters.iter().zip(&images).take(restored_count) {
@@ -148,7 +149,7 @@ impl Run {
             self.apply_to_each(others, Simulation::start_peer);
             self.simulation.advance_time(30 * SECOND);
             // Holders ignore the epoch of images that are older than a forced recovery.
-            if self.resolve_conflict(&voters[..restored_count])
+            if has_late_voters && self.resolve_conflict(&voters[..restored_count])
                 || self.simulation.list_voters(self.group()).iter().any(|id| !voters.contains(id))
             {
                 break;
