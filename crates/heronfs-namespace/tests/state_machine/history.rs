@@ -104,6 +104,19 @@ fn implicit_commit_that_an_export_lists_is_retained_like_any_other() {
 }
 
 #[test]
+#[should_panic(expected = "QuotaExceeded")]
+fn open_file_that_fits_the_quota_still_does_after_an_export() {
+    let mut group = Group::create_volume();
+    group.apply_mutation(Mutation::SetQuota(Some(150))).unwrap();
+    for _ in 0..3 {
+        assert!(commit_open_file(&mut group, 1, true).is_ok(), "it fails before the export");
+    }
+    let sequence = group.get_volume_info().sequence;
+    group.apply_mutation(Mutation::RetainExported { sequence }).unwrap();
+    commit_open_file(&mut group, 1, true).unwrap();
+}
+
+#[test]
 fn superseded_versions_use_at_most_the_size_of_the_quota() {
     let mut group = Group::create_volume();
     group.apply_mutation(Mutation::SetQuota(Some(250))).unwrap();
