@@ -5,6 +5,7 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
+use heronfs_proto::CHUNKS_PER_SEGMENT;
 use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, fallocate};
 
@@ -63,8 +64,11 @@ impl Store {
     pub fn review_quota(&self) {
         let quota = self.get_quota();
         let (limit_bytes, used_bytes) = (quota.get_limit(), self.get_usage().used_bytes);
-        // Far below the limit it refuses nothing, and the test allocation would be large.
-        if limit_bytes == u64::MAX || used_bytes < limit_bytes / 2 {
+        // Far below the limit it refuses nothing, and the test allocation would be large. Without room
+        // for a segment, the peer may get no chunk that brings it closer.
+        let segment_bytes = u64::from(CHUNKS_PER_SEGMENT) * self.get_max_chunk_footprint();
+        let free_bytes = limit_bytes.saturating_sub(used_bytes);
+        if limit_bytes == u64::MAX || free_bytes > used_bytes.max(2 * segment_bytes) {
             return;
         }
         let last_probe = quota.last_probe.try_lock();
@@ -88,5 +92,26 @@ impl Store {
         let file = open_private_file(&path, true)?;
         remove_optional_file(&path)?;
         fallocate(&file, FallocateFlags::empty(), 0, byte_count).with_context("allocate", &path)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use heronfs_proto::ChunkSize;
+
+    use super::*;
+    use crate::StoreOptions;
+
+    #[test]
+    fn limit_without_room_for_a_segment_ends_in_an_empty_store() {
+        let directory = tempfile::tempdir().unwrap();
+        let options = StoreOptions { chunk_size: ChunkSize::DEFAULT, capacity_bytes: None };
+        let store = Store::open(directory.path(), options).unwrap();
+        for (limit_bytes, expected) in [(3 << 20, u64::MAX), (1 << 40, 1 << 40)] {
+            store.get_quota().limit_bytes.store(limit_bytes, Ordering::Relaxed);
+            *store.get_quota().last_probe.lock() = (Instant::now(), Duration::ZERO);
+            store.review_quota();
+            assert_eq!(store.get_quota().get_limit(), expected);
+        }
     }
 }
