@@ -49,9 +49,18 @@ pub(super) fn has_minimum(
     segment_id: SegmentId,
     chunks: ChunkBitmap,
 ) -> bool {
+    has_copy_count(copies, segment_id, chunks, MIN_COPIES.into())
+}
+
+fn has_copy_count(
+    copies: &ConfirmedCopies,
+    segment_id: SegmentId,
+    chunks: ChunkBitmap,
+    min_count: usize,
+) -> bool {
     let holders = || copies.get(&segment_id).into_iter().flatten();
     let count_copies = |bit| holders().filter(|(_, held)| held & bit != 0).count();
-    segment_id.list_chunks(chunks).all(|it| count_copies(it.bit()) >= MIN_COPIES.into())
+    segment_id.list_chunks(chunks).all(|it| count_copies(it.bit()) >= min_count)
 }
 
 impl Client {
@@ -115,7 +124,7 @@ impl CopyCounter {
     async fn count_copies_up_to(&self, entry: &Entry, max_count: usize) -> Result<usize> {
         let chunks = list_file_chunks(self.client().parameters().chunk_size, entry);
         let segments = BTreeMap::from_iter(chunks.into_iter().map(|(id, it)| (id, it.chunks)));
-        let copies = Box::pin(self.count_copies(&segments)).await?;
+        let copies = Box::pin(self.find_copies(&segments, max_count)).await?;
         let count_chunk_copies = |chunk_id: ChunkId| {
             let holders = copies.get(&chunk_id.segment_id()).into_iter().flatten();
             holders.filter(|(_, held)| held & chunk_id.bit() != 0).count()
@@ -134,6 +143,15 @@ impl CopyCounter {
         &self,
         segments: &BTreeMap<SegmentId, ChunkBitmap>,
     ) -> Result<ConfirmedCopies> {
+        self.find_copies(segments, MIN_COPIES.into()).await
+    }
+
+    /// Like [`Self::count_copies`], but it retries only a segment with fewer than `min_count` copies.
+    async fn find_copies(
+        &self,
+        segments: &BTreeMap<SegmentId, ChunkBitmap>,
+        min_count: usize,
+    ) -> Result<ConfirmedCopies> {
         let mut segments = Vec::from_iter(segments.iter().map(|(id, chunks)| (*id, *chunks)));
         segments.sort_by_cached_key(|(segment_id, _)| segment_id.ring_key());
         let (mut groups, mut chunk_count) = (Vec::<Vec<_>>::new(), 0);
@@ -149,14 +167,20 @@ impl CopyCounter {
                 }
             }
         }
-        let results = try_join_all(groups.into_iter().map(|group| self.check_group(group))).await?;
+        let results =
+            try_join_all(groups.into_iter().map(|group| self.check_group(group, min_count)))
+                .await?;
         Ok(results.into_iter().flatten().collect())
     }
 
     /// A retry merges several views, so that a stale one hides no holder. Missing copies may be in
     /// another part of a split ring. On a slow link, one round can span the absences of several
     /// holders, so further rounds follow while a holder that did not answer has returned.
-    async fn check_group(&self, group: Vec<(SegmentId, ChunkBitmap)>) -> Result<ConfirmedCopies> {
+    async fn check_group(
+        &self,
+        group: Vec<(SegmentId, ChunkBitmap)>,
+        min_count: usize,
+    ) -> Result<ConfirmedCopies> {
         let _permits = self.0.segment_permits.acquire_many(group.len() as u32).await;
         let mut hashes = self.fetch_hashes(&group).await?;
         let mut copies = ConfirmedCopies::new();
@@ -164,7 +188,7 @@ impl CopyCounter {
             let retry_count = if round == 0 { 1 } else { EVERY_SEED_RETRY_COUNT };
             let failed_holders = self.ask_holders(&hashes, retry_count, &mut copies).await?;
             for &(segment_id, chunks) in &group {
-                if has_minimum(&copies, segment_id, chunks) {
+                if has_copy_count(&copies, segment_id, chunks, min_count) {
                     hashes.remove(&segment_id);
                 }
             }
