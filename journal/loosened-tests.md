@@ -119,3 +119,11 @@ A seventh model read them. Tests that are not listed were refactored or extended
 | `test_asynchronous_write_in_more_parts_than_max_background_completes`, an expected failure | It stopped checking the write's result after [one failure](bugs/barrier-misses-sleeping-thread.md). | Weaker. Restored; it passed 83 runs, 75 of them on overloaded cores. |
 | `background_scrub_progresses_although_each_run_is_shorter_than_its_interval` | Its period is 12 s instead of 6 s. | As strict: a pass now takes half of the period, so the interval is the same. |
 | `find_watchdog` | It reads `/proc` itself, and waits for a child. | No assertion changed. |
+
+## Restored for 0.4.0
+
+| commit | change | result |
+|---|---|---|
+| abe0f969 | It deleted `slow_consumer_uses_no_more_memory_than_a_fast_one`. | Restored with its limit of 320 MiB, and it passes. |
+| 70e0003a | `copy_into_directory` called `fsync` after its truncation. | Removed. |
+| aabe822d | The check of convergence judged each step of a merge alone, so a stall at 5 copies passed. | It samples until each chunk that it saw lose a copy has 6 again, for up to 15 minutes. A chunk that is at 5 in the first sample still passes, as the promise allows. A unit test covers the rule; 30 short fault runs passed and met no merge. |

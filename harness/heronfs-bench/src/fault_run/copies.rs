@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use heronfs_check::CopyTable;
@@ -144,8 +144,53 @@ fn is_merge_step(previous: &CopyTable, chunk_id: ChunkId, holders: &BTreeSet<usi
         && previous_holders.symmetric_difference(holders).all(is_partial_holder)
 }
 
+/// Judges the changes between consecutive samples of the copies after convergence.
+#[derive(Default)]
+struct MoveChecker {
+    dropped_copies: BTreeSet<(ChunkId, usize)>,
+    /// The chunks that have lost a copy to a merge, and have not returned to `MAX_COPIES`.
+    merging_chunk_ids: BTreeSet<ChunkId>,
+}
+
+impl MoveChecker {
+    /// Returns the violations in the step from `previous` to `current`.
+    fn check_step(&mut self, previous: &ListedCopies, current: &ListedCopies) -> Vec<String> {
+        let mut violations = Vec::new();
+        for &chunk_id in current.chunk_ids.intersection(&previous.chunk_ids) {
+            let [before, after] = [previous, current].map(|it| it.table.list_holders(chunk_id));
+            let is_oscillating =
+                after.difference(&before).any(|&it| self.dropped_copies.contains(&(chunk_id, it)));
+            self.dropped_copies.extend(before.difference(&after).map(|&it| (chunk_id, it)));
+            let has_lost_copy = !after.is_superset(&before);
+            let is_unexpected = before != after
+                && (has_lost_copy || after.len() > MAX_COPIES)
+                && !is_merge_step(&previous.table, chunk_id, &after);
+            if is_oscillating || is_unexpected {
+                violations.push(format!(
+                    "chunk {chunk_id} moved from peers {before:?} to {after:?} after convergence"
+                ));
+            } else if has_lost_copy {
+                self.merging_chunk_ids.insert(chunk_id);
+            }
+        }
+        self.merging_chunk_ids.retain(|it| {
+            current.chunk_ids.contains(it) && current.table.count_copies(*it) < MAX_COPIES
+        });
+        violations
+    }
+
+    /// Returns a violation for each chunk whose merge has not ended.
+    fn describe_unfinished_merges(&self) -> Vec<String> {
+        let describe_merge = |chunk_id| {
+            format!("the merge of chunk {chunk_id} did not return to {MAX_COPIES} copies")
+        };
+        self.merging_chunk_ids.iter().map(describe_merge).collect()
+    }
+}
+
 /// Waits for idle peers and 3 to 6 intact copies of every chunk, and checks for `duration` that only a merge
 /// removes a copy, no peer regains one, and no count exceeds 6. A background copy towards the target may still arrive.
+/// The check continues until every merged chunk has 6 copies again, for at most `CONVERGENCE_TIMEOUT`.
 pub(crate) fn check_convergence(
     cluster: &LocalCluster,
     duration: Duration,
@@ -158,31 +203,23 @@ pub(crate) fn check_convergence(
             return Ok(());
         }
     };
-    let mut dropped_copies = BTreeSet::new();
-    for _ in 0..duration.div_duration_f64(SAMPLE_INTERVAL) as usize {
+    let (mut checker, start) = (MoveChecker::default(), Instant::now());
+    let min_sample_count = duration.div_duration_f64(SAMPLE_INTERVAL) as usize;
+    for sample_count in 0.. {
+        let is_merging = !checker.merging_chunk_ids.is_empty();
+        let should_await_merge = is_merging && start.elapsed() < duration + CONVERGENCE_TIMEOUT;
+        if sample_count >= min_sample_count && !should_await_merge {
+            break;
+        }
         thread::sleep(SAMPLE_INTERVAL);
         let Some(copies) = scan_listed_copies(cluster, false)? else {
             history.cluster_violations.push("the volume cannot be listed without a fault".into());
             return Ok(());
         };
-        for &chunk_id in copies.chunk_ids.intersection(&previous.chunk_ids) {
-            let [before, peer_indexes] =
-                [&previous, &copies].map(|it| it.table.list_holders(chunk_id));
-            let is_oscillating = peer_indexes
-                .difference(&before)
-                .any(|&it| dropped_copies.contains(&(chunk_id, it)));
-            dropped_copies.extend(before.difference(&peer_indexes).map(|&it| (chunk_id, it)));
-            let is_unexpected = before != peer_indexes
-                && (!peer_indexes.is_superset(&before) || peer_indexes.len() > MAX_COPIES)
-                && !is_merge_step(&previous.table, chunk_id, &peer_indexes);
-            if is_oscillating || is_unexpected {
-                history.cluster_violations.push(format!(
-                    "chunk {chunk_id} moved from peers {before:?} to {peer_indexes:?} after convergence"
-                ));
-            }
-        }
+        history.cluster_violations.extend(checker.check_step(&previous, &copies));
         previous = copies;
     }
+    history.cluster_violations.extend(checker.describe_unfinished_merges());
     history.copy_histogram = previous.table.build_histogram(previous.chunk_ids);
     Ok(())
 }
@@ -191,16 +228,41 @@ pub(crate) fn check_convergence(
 mod tests {
     use super::*;
 
-    #[test]
-    fn only_partial_holders_take_part_in_a_merge() {
+    const SCATTERED_HOLDERS: [usize; 6] = [0, 1, 2, 5, 6, 8];
+
+    /// Returns a segment of two chunks, of which the first is on `first_holders`.
+    fn build_segment(first_holders: &[usize]) -> ListedCopies {
         let blob_id = "c4f0354c96c0a81a9df95bf283da5e09-0-6fa1d0cf681".parse().unwrap();
-        let chunk_ids = [0, 1].map(|index| ChunkId { blob_id, index });
+        let chunk_ids = BTreeSet::from([0, 1].map(|index| ChunkId { blob_id, index }));
         let mut table = CopyTable::default();
-        for (chunk_id, holders) in chunk_ids.iter().zip([[0, 1, 2, 5, 6, 8], [0, 2, 3, 6, 7, 8]]) {
-            for peer_index in holders {
+        for (chunk_id, holders) in chunk_ids.iter().zip([first_holders, &[0, 2, 3, 6, 7, 8]]) {
+            for &peer_index in holders {
                 table.add_copies(peer_index, chunk_id.segment_id(), chunk_id.bit());
             }
         }
+        ListedCopies { chunk_ids, table }
+    }
+
+    #[test]
+    fn merge_is_a_violation_until_it_returns_to_six_copies() {
+        let [scattered, dropped, merged] =
+            [&SCATTERED_HOLDERS[..], &[0, 1, 2, 6, 8], &[0, 1, 2, 6, 7, 8]].map(build_segment);
+        let mut checker = MoveChecker::default();
+        for (previous, current, expected_merge_count) in [
+            (&dropped, &dropped, 0),
+            (&scattered, &dropped, 1),
+            (&dropped, &dropped, 1),
+            (&dropped, &merged, 0),
+        ] {
+            assert!(checker.check_step(previous, current).is_empty());
+            assert_eq!(checker.describe_unfinished_merges().len(), expected_merge_count);
+        }
+    }
+
+    #[test]
+    fn only_partial_holders_take_part_in_a_merge() {
+        let ListedCopies { chunk_ids, table } = build_segment(&SCATTERED_HOLDERS);
+        let chunk_id = *chunk_ids.first().unwrap();
         for (holders, expected) in [
             (&[0, 1, 2, 6, 8][..], true),
             (&[0, 1, 2, 6, 7, 8], true),
@@ -210,7 +272,7 @@ mod tests {
             (&[0, 1, 2, 5, 6, 7, 8], false),
         ] {
             let holders = BTreeSet::from_iter(holders.iter().copied());
-            assert_eq!(is_merge_step(&table, chunk_ids[0], &holders), expected, "{holders:?}");
+            assert_eq!(is_merge_step(&table, chunk_id, &holders), expected, "{holders:?}");
         }
     }
 }
