@@ -5,6 +5,7 @@ use std::pin::pin;
 use clap::{Args, value_parser};
 use futures::TryStreamExt;
 use heronfs_net::Token;
+use heronfs_proto::MAX_POSITION_COUNT;
 use heronfs_proto::enrollment::{MachineClaims, MachineRecord, MachineTerms, TokenId, TokenRecord};
 use heronfs_proto::index::UnixTime;
 use serde_json::{Value, json};
@@ -26,7 +27,8 @@ pub struct TokenArguments {
     #[arg(long, value_name = "DURATION")]
     certificate_lifetime: Option<TimeSpan>,
     /// Most ring positions that each machine may take; a server needs up to 64 to fill its disks
-    #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u16).range(1..))]
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    #[arg(value_parser = value_parser!(u16).range(1..=i64::from(MAX_POSITION_COUNT)))]
     max_ring_positions: u16,
 }
 
@@ -113,4 +115,20 @@ pub async fn list_machines(context: &Context) -> anyhow::Result<()> {
         output.write_record(&record, text.trim_end())?;
     }
     Ok(output.finish()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Command;
+
+    use super::*;
+
+    #[test]
+    fn token_permits_no_more_ring_positions_than_a_peer_can_take() {
+        for (position_count, expected) in [("0", false), ("1", true), ("64", true), ("65", false)] {
+            let result = TokenArguments::augment_args(Command::new("token"))
+                .try_get_matches_from(["token", "--max-ring-positions", position_count]);
+            assert_eq!(result.is_ok(), expected, "--max-ring-positions {position_count}");
+        }
+    }
 }
