@@ -18,7 +18,7 @@ type RequestPredicate = fn(&IndexRequest) -> bool;
 const INTRODUCED_REQUESTS: &[(FeatureLevel, RequestPredicate)] = &[
     (FeatureLevel::LEVEL_2, has_level_2_mutation),
     (FeatureLevel::LEVEL_3, is_level_3_request),
-    (FeatureLevel::LEVEL_4, has_level_4_mutation),
+    (FeatureLevel::LEVEL_4, is_level_4_request),
 ];
 
 fn has_level_2_mutation(request: &IndexRequest) -> bool {
@@ -52,9 +52,13 @@ fn is_level_3_request(request: &IndexRequest) -> bool {
     }
 }
 
-fn has_level_4_mutation(request: &IndexRequest) -> bool {
-    let IndexRequest::Mutate { mutations, .. } = request else { return false };
-    mutations.iter().any(|mutation| matches!(mutation, Mutation::RetainExported { .. }))
+fn is_level_4_request(request: &IndexRequest) -> bool {
+    match request {
+        IndexRequest::Mutate { mutations, .. } => {
+            mutations.iter().any(|mutation| matches!(mutation, Mutation::RetainExported { .. }))
+        }
+        request => matches!(request, IndexRequest::Upload(UploadRequest::ExtendTimeout { .. })),
+    }
 }
 
 impl FeatureLevel {
