@@ -18,6 +18,9 @@ use crate::hop::{HopFailed, HopPool};
 
 /// The bound on [`ChunkFeed::bypasses`]: one for each holder, spares included, and each replacement.
 const MAX_BYPASS_COUNT: usize = MAX_CHAIN_LENGTH + 2 * MAX_REPLACEMENTS;
+/// A holder that is bypassed this long after the start of its stream loses its connection. On a faster
+/// link the socket drains sooner than a new connection starts.
+const MIN_ABORTED_DURATION: Duration = Duration::from_secs(2);
 /// A holder that was sent a whole chunk stores it even if it is cancelled, and a replacement would
 /// make a surplus copy. It is therefore replaced only if it does not receive the chunk in this time.
 const RECEIPT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -121,7 +124,7 @@ async fn send_to_holder(
     }
     let (total_count, is_last) = (header.digest.block_hashes.len(), header.downstream.is_empty());
     let (stream, mut events) = pool.open_stream(holder, header)?;
-    let (mut block_count, mut bypass_count) = (0, 0);
+    let (opened_at, mut block_count, mut bypass_count) = (Instant::now(), 0, 0);
     let (mut is_received, mut replace_at) = (false, None);
     loop {
         tokio::select! {
@@ -143,6 +146,9 @@ async fn send_to_holder(
                 } else if bypass.replacement.is_some() && is_sent {
                     replace_at = Some(Instant::now() + RECEIPT_TIMEOUT);
                 } else {
+                    if !is_received && opened_at.elapsed() >= MIN_ABORTED_DURATION {
+                        pool.abort_stream(holder, stream);
+                    }
                     return Err(UploadFailure::Slow);
                 }
                 bypass_count += 1;

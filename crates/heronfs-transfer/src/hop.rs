@@ -67,6 +67,22 @@ struct HopState {
     last_activity: Instant,
     handshake_duration: Duration,
     is_stalled: bool,
+    /// Its connection ends with a reset, which discards the bytes in the socket.
+    is_aborted: bool,
+}
+
+/// The sending half of the connection of `hop`.
+struct HopWriter<'a> {
+    writer: ConnectionWriter,
+    hop: &'a Hop,
+}
+
+impl Drop for HopWriter<'_> {
+    fn drop(&mut self) {
+        if self.hop.state.lock().is_aborted {
+            let _ = self.writer.with_socket(|socket| socket.set_linger(Some(Duration::ZERO)));
+        }
+    }
 }
 
 struct StreamListener {
@@ -138,6 +154,20 @@ impl HopPool {
         Ok((stream, HopEvents(receiver)))
     }
 
+    /// Cancels `stream`, and resets its connection to `holder` unless another stream uses it. The bytes in
+    /// the socket would otherwise share a slow link with those for the next holder.
+    pub(crate) fn abort_stream(&self, holder: Contact, stream: HopStream) {
+        let hop = stream.hop.clone();
+        drop(stream);
+        let mut hops = self.hops.lock();
+        let mut state = hop.state.lock();
+        if state.is_unused() && hops.get(&holder).is_some_and(|it| Arc::ptr_eq(it, &hop)) {
+            state.is_aborted = true;
+            hops.remove(&holder);
+            hop.is_evicted.notify_one();
+        }
+    }
+
     /// Asks `holder` for its load, connecting if necessary. All callers must have one `writer_id`.
     pub(crate) fn query_load(
         &self,
@@ -181,6 +211,7 @@ impl HopPool {
             last_activity: Instant::now(),
             handshake_duration: Duration::ZERO,
             is_stalled: false,
+            is_aborted: false,
         });
         let (has_frames, has_new_stream, is_evicted) = Default::default();
         let hop = Arc::new(Hop { has_frames, has_new_stream, is_evicted, state });
@@ -213,8 +244,9 @@ impl HopPool {
             state.handshake_duration = start.elapsed().min(STALL_TIMEOUT.start);
             state.record_reply(&self.stall_timeout);
         }
-        tokio::try_join!(hop.read_replies(reader, self), hop.write_frames(writer, &self.sent_bytes))
-            .map(drop)
+        let mut output = HopWriter { writer, hop };
+        let writing = hop.write_frames(&mut output.writer, &self.sent_bytes);
+        tokio::try_join!(hop.read_replies(reader, self), writing).map(drop)
     }
 
     /// Fails the streams of a stalled hop. Returns after it removes a dead or idle hop.
@@ -316,7 +348,7 @@ impl Hop {
 
     async fn write_frames(
         &self,
-        mut writer: ConnectionWriter,
+        writer: &mut ConnectionWriter,
         sent_bytes: &AtomicUsize,
     ) -> io::Result<()> {
         loop {

@@ -62,6 +62,7 @@ struct MemorySink {
     headers: Mutex<Vec<ChunkHeader>>,
     connection_count: AtomicUsize,
     crash: Notify,
+    connection_end: Notify,
 }
 
 impl ChunkSink for MemorySink {
@@ -153,6 +154,7 @@ fn start_holder(cluster: &NewCluster, behavior: Behavior) -> TestHolder {
         headers: Mutex::default(),
         connection_count: 0.into(),
         crash: Notify::new(),
+        connection_end: Notify::new(),
     });
     let (server, shared_sink) = (Arc::new(UploadServer::new(network, sink.clone())), sink.clone());
     let task = tokio::spawn(async move {
@@ -163,7 +165,7 @@ fn start_holder(cluster: &NewCluster, behavior: Behavior) -> TestHolder {
                 () = shared_sink.crash.notified() => return,
             };
             shared_sink.connection_count.fetch_add(1, Ordering::Relaxed);
-            let server = server.clone();
+            let (server, sink) = (server.clone(), shared_sink.clone());
             sessions.spawn(async move {
                 if behavior == Behavior::Silent {
                     std::future::pending::<()>().await;
@@ -172,7 +174,8 @@ fn start_holder(cluster: &NewCluster, behavior: Behavior) -> TestHolder {
                     tokio::time::sleep_until(start + std::time::Duration::from_millis(duration_ms))
                         .await;
                 }
-                server.serve_connection(connection).await
+                let _ = server.serve_connection(connection).await;
+                sink.connection_end.notify_one();
             });
         }
     });
@@ -709,4 +712,13 @@ async fn overloaded_holders_get_fewer_concurrent_uploads_until_they_recover() {
     assert_eq!(count_started_uploads(&fixture).await, 3);
     let recovery = async { while count_started_uploads(&fixture).await < 8 {} };
     tokio::time::timeout(std::time::Duration::from_secs(60), recovery).await.unwrap();
+}
+
+#[tokio::test]
+async fn connection_to_a_head_that_receives_no_block_is_reset() {
+    let fixture = Fixture::start(8, &[(0, Behavior::StalledLink)]);
+    assert!(!fixture.upload_chunk(0, CHUNK_BYTES).await.unwrap().contains(&0));
+    let connection_end = fixture.holders[0].sink.connection_end.notified();
+    // The holder itself ends the connection after 30 s.
+    tokio::time::timeout(std::time::Duration::from_secs(20), connection_end).await.unwrap();
 }
