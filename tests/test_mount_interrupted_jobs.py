@@ -12,7 +12,6 @@ import pytest
 
 from local_cluster import TIMEOUT_S, wait_until
 from mount_helpers import MIB
-from test_known_issues import check_equal, expect_failure
 from test_mount_commit_queue import cluster, host, kill_daemon  # noqa: F401
 from test_mount_failed_drafts import sync_path
 
@@ -80,31 +79,35 @@ def test_output_keeps_its_saved_version_after_fcntl_has_set_the_append_flag(host
         assert host.directory.read_remote("log") == b""
 
 
-@expect_failure(reason="the daemon cannot tell `sync MOUNTPOINT` from another `fsync` of the root")
-def test_sync_of_the_mount_point_fails_after_another_session_has_synced_the_root(host):
+def cause_unreported_conflict(host):
     host.directory.write_remote("result", b"old")
-    argv, root = ["sh", "-c", "{ echo new; read line; } 1<> result"], host.root / "mount"
+    argv = ["sh", "-c", "{ echo new; read line; } 1<> result"]
+    with subprocess.Popen(argv, cwd=host.directory.path, stdin=subprocess.PIPE) as shell:
+        wait_until(lambda: (host.directory / "result").stat().st_size == 4, "the write")
+        host.directory.write_remote("result", b"remote")
+        shell.communicate(b"\n")
+
+
+@pytest.mark.parametrize("options", [[], ["--data"]])
+def test_sync_command_fails_once_after_another_program_has_synced_the_root(host, options):
+    root = host.root / "mount"
     with host.mount(timeout_s=30):
-        with subprocess.Popen(argv, cwd=host.directory.path, stdin=subprocess.PIPE) as shell:
-            wait_until(lambda: (host.directory / "result").stat().st_size == 4, "the write")
-            host.directory.write_remote("result", b"remote")
-            shell.communicate(b"\n")
+        cause_unreported_conflict(host)
+        assert [sync_path(root), sync_path(root)] == ["ESTALE", None]
+        results = [subprocess.run(["sync", *options, root], check=False) for _ in range(2)]
+        assert [result.returncode for result in results] == [1, 0]
+
+
+def test_sync_of_the_mount_point_fails_after_another_session_has_synced_the_root(host):
+    root = host.root / "mount"
+    with host.mount(timeout_s=30):
+        cause_unreported_conflict(host)
         # SQLite makes this call for a database in the root, and ignores its error.
         subprocess.run(["sync", "--data", root], start_new_session=True, check=False)
-        check_equal(sync_path(root), "ESTALE")
+        assert sync_path(root) == "ESTALE"
 
 
-loses_writers = expect_failure(reason="only a mount that collects the draft learns of its writers")
-
-
-@pytest.mark.parametrize(
-    "end",
-    [
-        "crash",
-        pytest.param("crash and listing", marks=loses_writers),
-        pytest.param("stop", marks=loses_writers),
-    ],
-)
+@pytest.mark.parametrize("end", ["crash", "crash and listing", "stop"])
 def test_marker_of_a_shell_fails_if_the_mount_was_restarted_during_its_job(host, end):
     # Unlike bash, dash opens the output itself, before it starts the job.
     script = '"$1" -c "$2" > "$0/output" && mkdir "$0/done"'
@@ -120,5 +123,11 @@ def test_marker_of_a_shell_fails_if_the_mount_was_restarted_during_its_job(host,
             assert len(host.list_unsaved()) == 1
         with host.mount(timeout_s=30):
             shell.communicate(b"\n")
+            assert not host.directory.has_remote("done")
+            assert sync_path(host.root / "mount") == "EIO"
     assert not host.directory.has_remote("output")
-    check_equal(host.directory.has_remote("done"), False)
+    # Only one mount reports it, and the recovery file keeps its origin.
+    with host.mount(timeout_s=30):
+        assert sync_path(host.root / "mount") is None
+    [unsaved] = host.list_unsaved()
+    assert unsaved["path"].endswith("/output")

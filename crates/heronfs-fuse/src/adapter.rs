@@ -496,19 +496,23 @@ impl Filesystem for Dispatcher {
         request: &Request,
         inode: INodeNo,
         _: FileHandle,
-        _: bool,
+        is_data_only: bool,
         reply: ReplyEmpty,
     ) {
+        let thread_id = request.pid();
         match inode.0 {
-            ROOT_INODE => {
-                self.dispatch_query(request, reply, async move |fs| fs.sync_file_system().await)
-            }
+            ROOT_INODE => self.dispatch_query(request, reply, async move |fs| {
+                fs.sync_file_system(thread_id, is_data_only).await
+            }),
             _ => reply.ok(),
         }
     }
 
     fn syncfs(&self, request: &Request, _: INodeNo, reply: ReplyEmpty) {
-        self.dispatch_query(request, reply, async move |fs| fs.sync_file_system().await);
+        let thread_id = request.pid();
+        self.dispatch_query(request, reply, async move |fs| {
+            fs.sync_file_system(thread_id, false).await
+        });
     }
 
     fn access(&self, request: &Request, inode: INodeNo, mask: AccessFlags, reply: ReplyEmpty) {

@@ -11,6 +11,16 @@ use heronfs_client::{Name, RemotePath};
 /// Beyond this many files, the oldest error goes to the next `fsync` of any file in its volume.
 const MAX_FILE_COUNT: usize = 1 << 16;
 
+/// The kind of a sync of the whole mount. Programs sync the root directory for their own entries, and
+/// SQLite ignores that error, so such a call must not consume the report to `sync MOUNTPOINT`.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) struct MountSyncKind {
+    /// The caller is the program `sync`.
+    pub is_sync_command: bool,
+    /// The call is not `fdatasync`.
+    pub includes_metadata: bool,
+}
+
 /// A file is known by several paths: that of its node, and its name in the node of its parent.
 #[derive(Default)]
 pub(crate) struct SyncErrors {
@@ -21,7 +31,7 @@ pub(crate) struct SyncErrors {
     evicted_errors: HashMap<Name, Errno>,
     /// The last error of any file, and the number of such errors.
     mount_error: Option<(Errno, u64)>,
-    reported_mount_error_count: u64,
+    reported_mount_error_counts: HashMap<MountSyncKind, u64>,
 }
 
 impl SyncErrors {
@@ -34,14 +44,24 @@ impl SyncErrors {
         self.mount_error = Some((errno, self.mount_error.map_or(0, |(_, count)| count) + 1));
     }
 
-    pub(crate) fn get_reported_mount_error_count(&self) -> u64 {
-        self.reported_mount_error_count
+    pub(crate) fn get_reported_mount_error_count(&self, kind: MountSyncKind) -> u64 {
+        self.reported_mount_error_counts.get(&kind).copied().unwrap_or(0)
     }
 
     /// Returns the error for a sync of the whole mount, at whose start `reported_count` errors were reported.
-    pub(crate) fn report_mount_error(&mut self, reported_count: u64) -> Option<Errno> {
+    /// The report counts for `kind`, and for each kind that has only a subset of its flags.
+    pub(crate) fn report_mount_error(
+        &mut self,
+        kind: MountSyncKind,
+        reported_count: u64,
+    ) -> Option<Errno> {
         let (errno, count) = self.mount_error.filter(|&(_, count)| count > reported_count)?;
-        self.reported_mount_error_count = count;
+        for is_sync_command in [false, kind.is_sync_command] {
+            for includes_metadata in [false, kind.includes_metadata] {
+                let reported_kind = MountSyncKind { is_sync_command, includes_metadata };
+                self.reported_mount_error_counts.insert(reported_kind, count);
+            }
+        }
         Some(errno)
     }
 

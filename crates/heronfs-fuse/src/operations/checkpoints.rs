@@ -18,6 +18,7 @@ use crate::draft_content::{DraftContent, SharedLayout};
 use crate::errno::{Result, is_out_of_space, translate_error};
 use crate::inode::Inode;
 use crate::inode_state::Draft;
+use crate::sync_errors::MountSyncKind;
 
 /// With [`MIN_CHECKPOINT_AGE`], this leaves the disk 10 s to keep the promise of 30 s.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(15);
@@ -169,15 +170,21 @@ impl FileSystem {
 
     /// Serves `syncfs`, and an `fsync` of the root: closed files are committed, and open ones outlast a power cut.
     /// It commits those only on a full disk, because any program on the host would so publish partial files.
-    /// As on a local file system, it also reports a failure since the last call.
-    pub(crate) async fn sync_file_system(self: &Arc<Self>) -> Result<()> {
-        let reported_count = self.sync_errors.lock().get_reported_mount_error_count();
+    /// As on a local file system, it also reports a failure since the last call of its [`MountSyncKind`].
+    pub(crate) async fn sync_file_system(
+        self: &Arc<Self>,
+        thread_id: u32,
+        is_data_only: bool,
+    ) -> Result<()> {
+        let is_sync_command = self.processes.has_command_name(thread_id, "sync");
+        let kind = MountSyncKind { is_sync_command, includes_metadata: !is_data_only };
+        let reported_count = self.sync_errors.lock().get_reported_mount_error_count(kind);
         self.wait_for_exited_processes(None).await?;
         let result = self.write_checkpoints(Duration::ZERO, Duration::MAX).await;
         let commits = self.queue.list_all_commits();
         let waits = commits.iter().map(|it| self.queue.wait_for_commit(&self.client, it));
         try_join_all(waits).await.map_err(translate_error).and(result)?;
-        self.sync_errors.lock().report_mount_error(reported_count).map_or(Ok(()), Err)
+        self.sync_errors.lock().report_mount_error(kind, reported_count).map_or(Ok(()), Err)
     }
 }
 

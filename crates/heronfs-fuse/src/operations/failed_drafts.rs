@@ -29,7 +29,8 @@ impl FileSystem {
         // A checkpoint has no effect once the data has moved, so a concurrent sync must find the error.
         self.record_failure(self.list_paths(inode), errno);
         if let Some(content) = locked.content.take() {
-            let description = self.describe_draft(inode, |it| content.shared.get_layout(it));
+            let mut description = self.describe_draft(inode, |it| content.shared.get_layout(it));
+            description.extension.is_report_deferred = self.commits.is_closed();
             if let Err(recovery_error) =
                 content.save_for_recovery(&description, &error.to_string()).await
             {

@@ -91,6 +91,11 @@ impl ProcessTable {
         session_id.as_raw().try_into().ok()
     }
 
+    /// Returns whether `thread_id` is known to have the command name `name`.
+    pub(crate) fn has_command_name(self, thread_id: u32, name: &str) -> bool {
+        self.read_status(thread_id).is_some_and(|status| find_field(&status, "Name:") == Some(name))
+    }
+
     pub(crate) fn describe_writer(self, process_id: u32) -> Option<WriterProcess> {
         Some(WriterProcess { process_id, session_id: self.find_session_id(process_id)? })
     }

@@ -53,6 +53,10 @@ pub(crate) struct DescriptionExtension {
     /// The kernel may have dropped writebacks of the draft, which is then never recorded again.
     #[serde(skip)]
     pub may_lack_stores: bool,
+    /// The process that saves it for recovery serves no later call at its mount point, so the next mount
+    /// there reports the failure.
+    #[serde(skip)]
+    pub is_report_deferred: bool,
 }
 
 /// Its encoding is part of the format that the name of a run states.

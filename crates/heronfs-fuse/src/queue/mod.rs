@@ -155,6 +155,7 @@ impl CommitQueue {
     }
 
     /// Queues the commits of earlier runs, and makes recovery files of their open drafts. This blocks.
+    /// `on_failure` also gets the drafts of this mount point that another process has saved for recovery.
     ///
     /// If `is_starting`, those of a running daemon with this mount point are queued too. It has been
     /// unmounted and may be about to exit, and they are attempted only once it has.
@@ -185,6 +186,12 @@ impl CommitQueue {
                 tracing::info!(path = description.display_path, "continuing an earlier commit");
                 record.set_queued();
                 self.insert_commit(description, record, None);
+            }
+        }
+        for description in self.directory.recovery.take_deferred_reports(own_name) {
+            // No job outlasts a reboot.
+            if description.extension.boot_id == Some(self.directory.boot_id) {
+                on_failure(&description, FailureCause::Crash);
             }
         }
     }

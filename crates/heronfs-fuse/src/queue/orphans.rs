@@ -78,6 +78,8 @@ pub(super) fn inspect_draft(
     if let Some(DraftDescription { may_be_applied: flag, layout, extension, .. }) = &mut description
     {
         *flag = may_be_applied;
+        extension.is_report_deferred =
+            record.disk.run.name.mount_point != directory.run.name.mount_point;
         if let Some((epoch, checksums)) = extension.checkpoint_checksums.take() {
             layout.checksums =
                 record.has_checksum_epoch(epoch, extension.boot_id).then_some(checksums);

@@ -1,6 +1,7 @@
 //! The private directory that keeps the writes of failed commits until the user removes them.
 
 pub(crate) mod commands;
+mod deferred_reports;
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -48,7 +49,8 @@ pub(crate) enum ValidRanges<'a> {
 /// Where a recovery file comes from. One of release 0.2.0, one from a full disk, and one whose record
 /// is damaged have none.
 ///
-/// Like a commit record, its file starts with the last request of `recovery store`.
+/// Like a commit record, its file starts with the last request of `recovery store`. A
+/// [deferred report](deferred_reports) can follow it.
 #[derive(Serialize, Deserialize)]
 struct Origin {
     /// The hash of the cluster to which the node IDs and the versions belong.
@@ -160,11 +162,12 @@ impl RecoveryDirectory {
         let result = description.map_or(Ok(()), |description| {
             let mut description = description.clone();
             description.layout.checksums = None;
+            let report = deferred_reports::encode_report(files.run.name, &description.extension);
             let cluster = files.run.name.owner.cluster;
             let origin = Origin { cluster, reason: reason.to_owned(), description };
             let frame =
                 encode_frame(&postcard::to_stdvec(&origin).expect("an origin is encodable"));
-            let content = [encode_status(&None::<SentRequest>), frame].concat();
+            let content = [encode_status(&None::<SentRequest>), frame, report].concat();
             write_new_file(&get_origin_path(&self.spool_directory, &path), &content)
         });
         let sync_path = |path: &Path| File::open(path)?.sync_all();
