@@ -17,6 +17,11 @@ pub struct PeerSettings {
     #[arg(long, env = "HERONFS_DATA_DIR", value_name = "DIR")]
     #[serde(alias = "data_dir")]
     pub data_dir: Option<PathBuf>,
+    /// Bind a data directory of release 0.1.0 to the credential's cluster, even if no root index answers
+    #[arg(long, env = "HERONFS_ADOPT_DATA_DIR", value_name = "BOOL", require_equals = true)]
+    #[arg(num_args = 0..=1, default_missing_value = "true", value_parser = BoolishValueParser::new())]
+    #[serde(alias = "adopt_data_dir")]
+    pub adopt_data_dir: Option<bool>,
     /// Further directories for chunks, one on each other disk; repeatable or comma-separated
     #[arg(long, env = "HERONFS_STORAGE_DIRS", value_name = "DIR")]
     #[arg(value_delimiter = ',')]

@@ -228,6 +228,10 @@ impl LocalCluster {
         }
         command.stdout(Stdio::null()).process_group(self.process_group.id());
         let directory = self.directory().join(format!("peers/{index}"));
+        // The data directories of a reopened cluster belong to it, and no peer runs to confirm that.
+        if directory.join("data").exists() {
+            command.env("HERONFS_ADOPT_DATA_DIR", "true");
+        }
         LocalPeer::new(command, self.addresses.get_address(index), directory)
     }
 

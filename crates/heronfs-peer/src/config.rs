@@ -11,6 +11,9 @@ pub struct PeerConfig {
     pub credential_path: Option<PathBuf>,
     /// Holds the identity, the chunks and the index. It is created if it does not exist.
     pub data_directory: PathBuf,
+    /// Whether a data directory that has data but records no cluster joins that of the credential
+    /// while no root index answers.
+    pub adopts_data_directory: bool,
     /// Further directories for chunks, usually one on each other disk. Together they are one peer.
     pub storage_directories: Vec<PathBuf>,
     /// The address to bind. Port 0 selects a free port.
@@ -57,6 +60,7 @@ impl PeerConfig {
         Self {
             credential_path: credential_path.into(),
             data_directory,
+            adopts_data_directory: false,
             storage_directories: Vec::new(),
             listen_address,
             advertised_address: None,

@@ -127,6 +127,14 @@ pub enum PeerError {
          otherwise run `heronfs enroll` and remove it"
     )]
     Revoked(String),
+    /// This data directory records no cluster, and no root index has confirmed the credential's.
+    /// A later start can succeed with the same settings.
+    #[error(
+        "data directory {0:?} has data but records no cluster, as in release 0.1.0, and no root \
+         index answers; start the other peers first, or, if the directory belongs to the \
+         credential's cluster, set `adopt-data-dir` for one start"
+    )]
+    UnverifiedDataDirectory(std::path::PathBuf),
     /// No certificate was issued, or the machine is revoked.
     #[error(transparent)]
     Enrollment(#[from] EnrollmentError),

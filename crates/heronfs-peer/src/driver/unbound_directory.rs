@@ -21,8 +21,9 @@ const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 /// The same for each query of the root group.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Fails if the cluster of `credential` answers, and knows none of the voters and volumes in
-/// the data directory. It changes neither the directory nor the cluster.
+/// Fails if the cluster of `credential` knows none of the voters and volumes in the data directory,
+/// or does not answer and `config.adopts_data_directory` is false.
+/// It changes neither the directory nor the cluster.
 pub(super) fn check_unbound_directory(
     config: &PeerConfig,
     credential: &Credential,
@@ -45,7 +46,10 @@ pub(super) fn check_unbound_directory(
     });
     match is_known {
         Some(true) => {}
-        None => tracing::info!("no root index answered; the data directory adopts the cluster"),
+        None if config.adopts_data_directory => {
+            tracing::info!("no root index answered; the data directory adopts the cluster");
+        }
+        None => return Err(PeerError::UnverifiedDataDirectory(directory.clone())),
         Some(false) => {
             return Err(PeerError::InvalidSetting(format!(
                 "data directory {directory:?} belongs to another cluster: the root index of cluster \

@@ -28,6 +28,7 @@ fn build_config(arguments: PeerSettings, context: &Context) -> Result<PeerConfig
     let select_span =
         |argument: Option<TimeSpan>, key, default| argument.or(key).map_or(default, |span| span.0);
     Ok(PeerConfig {
+        adopts_data_directory: arguments.adopt_data_dir.or(file.adopt_data_dir).unwrap_or(false),
         storage_directories: match arguments.storage_dirs.is_empty() {
             true => file.storage_dirs,
             false => arguments.storage_dirs,

@@ -125,12 +125,37 @@ fn data_directory_of_another_cluster_and_of_an_earlier_release_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "the peer has adopted the directory")]
 fn data_directory_of_an_earlier_release_is_refused_while_the_other_cluster_is_off() {
     let (earlier, later) = (TestCluster::start(3), TestCluster::start(3));
     move_unbound_directory(&earlier, &later, &[]);
     later.kill_peers(&[1, 2]);
-    assert!(later.peers()[0].start().is_err(), "the peer has adopted the directory");
+    let error = later.peers()[0].start().expect_err("the peer has adopted the directory");
+    assert!(error.to_string().contains("adopt-data-dir"), "{error}");
+    let directories = [&earlier, &later].map(|cluster| cluster.peers()[0].data_directory());
+    run_command(Command::new("diff").arg("-r").args(directories), &[]).expect_success();
+}
+
+#[test]
+fn whole_cluster_of_an_earlier_release_starts_with_adopt_data_dir() {
+    let cluster = TestCluster::start(3);
+    cluster.put("/data/file", b"content");
+    cluster.kill_peers(&[0, 1, 2]);
+    for peer in cluster.peers().iter() {
+        fs::remove_file(peer.data_directory().join("cluster")).unwrap();
+        assert!(peer.start().is_err(), "the peer has started without --adopt-data-dir");
+        peer.add_arguments(["--adopt-data-dir"]);
+    }
+    cluster.restart_peers(&[0, 1, 2]).unwrap();
+    cluster.assert_content("/data/file", b"content");
+}
+
+#[test]
+fn adopt_data_dir_does_not_override_the_root_index_of_another_cluster() {
+    let (earlier, later) = (TestCluster::start(3), TestCluster::start(3));
+    move_unbound_directory(&earlier, &later, &[]);
+    later.peers()[0].add_arguments(["--adopt-data-dir"]);
+    let error = later.peers()[0].start().unwrap_err().to_string();
+    assert!(error.contains("belongs to another cluster"), "{error}");
 }
 
 #[test]
