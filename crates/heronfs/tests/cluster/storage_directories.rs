@@ -315,8 +315,15 @@ fn unreadable_file_does_not_count_as_absent_at_a_start() {
         }
     };
     for name in ["peer.state", "cluster", "cluster_size", "feature-level", "storage_directories"] {
-        let check = |has_started: bool| assert!(!has_started, "the peer has ignored {name}");
-        start_with_unreadable_file(directories[0].join(name), &check);
+        // The peer reads some files after it has bound its socket, so a start can seem to succeed.
+        start_with_unreadable_file(directories[0].join(name), &|_| {
+            wait_until(|| {
+                (!peer.is_running()).then_some(()).ok_or(format!("the peer has ignored {name}"))
+            });
+            let log = fs::read_to_string(peer.log_path()).unwrap();
+            let last_line = log.lines().last().unwrap();
+            assert!(last_line.contains(&format!("/{name}: ")), "{last_line}");
+        });
     }
     start_with_unreadable_file(directories[1].join("owner"), &|has_started| {
         assert!(has_started);
