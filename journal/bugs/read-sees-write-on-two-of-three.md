@@ -12,6 +12,9 @@
 - **Why one case has no fix:** The leader sends a write to both followers and loses power. In one run it had stored and acknowledged the write, and
   in another its own fsync had not finished. The followers see the same. They must show the write in the first run or stop reads after one failure,
   so they show it in the second, where it is on two disks. Only a leader that fsyncs before it sends would avoid that, at two fsyncs in series for each write.
+- **What failed in 0.4.0:** A leader of three voters held each append until its own fsync had ended. Both expected failures still lost the write: there it is
+  on the leader's disk already, and the third voter lacks it. `reads_continue_after_the_leader_fails_or_a_disk_stalls_during_a_write` failed too, because it
+  expects the followers to complete a write that the leader has not stored. The change can close only the case above, so it was not kept.
 - **What a fix of the rest needs:** If the former leader still runs, it knows that the write was not acknowledged. But Raft commits a prefix, so its
   successor would have to drop the entry or serve reads below it, and pass that knowledge on at each further election. That was not built.
 - **Cost:** None: such a write was not acknowledged before either.

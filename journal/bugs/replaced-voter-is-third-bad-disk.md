@@ -6,5 +6,8 @@
 - **Cause:** The new peer stands for the voter. It reports exactly what a wiped voter would.
 - **Fix:** None is possible without ending the automatic recovery of wiped peers: two restored disks beside a wiped voter look like a power
   cut beside one. The case has shrunk to a new peer that has neither caught up nor seen 10 peers.
+- **What failed in 0.4.0:** A substitute counted only beside a voter that had not restarted, so that other recoveries needed `--force`. The write then survived.
+  But `groups_of_each_size_recover_with_two_wiped_voters` and `small_group_recovers_with_a_wiped_voter_while_the_cluster_grows` failed: the promised
+  recovery from two bad disks stopped, to guard against three. An operator's `--force` would also select the same old log. It was not kept.
 - **Cost:** None.
 - **Test:** Expected to fail: `new_peer_at_the_address_of_a_voter_completes_no_quorum_of_two_old_disks`.
