@@ -10,7 +10,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use fuser::Errno;
-use heronfs_client::Error;
+use heronfs_client::{Error, Name};
 use heronfs_proto::BootTime;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
@@ -122,15 +122,20 @@ impl FileSystem {
     /// Waits until the data of each process that has exited is committed, queued or refused. It must be
     /// the first wait of its request. `own_inode` is the file that the request commits itself.
     ///
-    /// A change fails if its caller is killed, or if an outage keeps the stores of a running job uncommitted. A flush or an unlock always continues.
+    /// A change fails if its caller is killed, or if an outage of its volume keeps the stores of a running job uncommitted. A flush or an unlock always continues.
     pub(super) async fn wait_for_exited_processes(&self, own_inode: Option<&Inode>) -> Result<()> {
-        self.wait_for_unawaited_commits(own_inode, true).await
+        self.wait_for_unawaited_commits(own_inode, own_inode.map(|it| &it.volume), true).await
+    }
+
+    /// Like [`Self::wait_for_exited_processes`], for a change in `volume` that commits no file.
+    pub(super) async fn wait_for_exited_processes_in_volume(&self, volume: &Name) -> Result<()> {
+        self.wait_for_unawaited_commits(None, Some(volume), true).await
     }
 
     /// Like [`Self::wait_for_exited_processes`], for a request that can suspend writeback, and so must
     /// wait for none.
     pub(super) async fn wait_for_exited_processes_in_write(&self, own_inode: &Inode) -> Result<()> {
-        self.wait_for_unawaited_commits(Some(own_inode), false).await
+        self.wait_for_unawaited_commits(Some(own_inode), Some(&own_inode.volume), false).await
     }
 
     /// Precedes the truncation of `inode` by path. That suspends the writeback for which the unlock of a
@@ -155,9 +160,11 @@ impl FileSystem {
         }
     }
 
+    /// `own_volume` is that of the change, or `None` for a sync of all volumes.
     async fn wait_for_unawaited_commits(
         &self,
         own_inode: Option<&Inode>,
+        own_volume: Option<&Name>,
         can_write_back: bool,
     ) -> Result<()> {
         let UnawaitedCommits { flushed_handles, interrupted_closes, .. } = &self.unawaited_commits;
@@ -176,7 +183,7 @@ impl FileSystem {
             }
             for (handle_id, handle) in &handles {
                 if result.is_ok() {
-                    result = Box::pin(self.finish_stores(*handle_id, handle)).await;
+                    result = Box::pin(self.finish_stores(*handle_id, handle, own_volume)).await;
                 }
             }
         }
@@ -187,7 +194,12 @@ impl FileSystem {
 
     /// Commits the stores that were written back, or makes a change report their loss, if only mappings
     /// keep `handle_id`. While it has a descriptor, the exit of a process flushes that. The work counts as a release.
-    async fn finish_stores(&self, handle_id: u64, handle: &FlushedHandle) -> Result<()> {
+    async fn finish_stores(
+        &self,
+        handle_id: u64,
+        handle: &FlushedHandle,
+        own_volume: Option<&Name>,
+    ) -> Result<()> {
         let (inode, trigger) = (&handle.inode, CommitTrigger::LaterChange);
         let origin = {
             let state = inode.lock_state();
@@ -203,7 +215,11 @@ impl FileSystem {
         if inode.lock_state().is_commit_due(trigger) {
             // In an outage only this change fails, and not the mapping of a running job.
             let probe = wait_unless_killed(self.client.probe_index_log(&inode.volume)).await?;
-            probe.err().filter(is_outage).map_or(Ok(()), |error| Err(translate_error(error)))?;
+            if let Some(error) = probe.err().filter(is_outage) {
+                // Like a queued commit, the stores hold back only the changes in their volume.
+                let is_other_volume = own_volume.is_some_and(|volume| *volume != inode.volume);
+                return if is_other_volume { Ok(()) } else { Err(translate_error(error)) };
+            }
         }
         let registration = self.unawaited_commits.releases.register_operation(());
         let (file_system, inode) = (self.clone_reference(), inode.clone());

@@ -174,7 +174,7 @@ impl FileSystem {
         // The root has no inode, and refuses every change.
         let Ok(inode) = self.get_inode(inode_number) else { return Ok(()) };
         let started_at = BootTime::now();
-        self.wait_for_exited_processes(None).await?;
+        self.wait_for_exited_processes_in_volume(&inode.volume).await?;
         self.wait_for_queued_data(&inode, thread_id, started_at).await
     }
 
