@@ -52,4 +52,11 @@ def count_elements(browser, selector):
 
 
 def wait_for_text(browser, selector, expected):
-    wait_until(lambda: expected in get_text(browser, selector), f"{expected!r} in {selector}")
+    # No element matches a selector with a class until the page has set that.
+    script = "return document.querySelector(arguments[0])?.innerText ?? null"
+
+    def has_text():
+        text = browser.execute_script(script, selector)
+        return text is not None and expected in text
+
+    wait_until(has_text, f"{expected!r} in {selector}")

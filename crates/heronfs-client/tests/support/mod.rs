@@ -49,6 +49,8 @@ impl EmbeddedCluster {
             seeds: seeds.iter().map(SocketAddr::to_string).collect(),
             zone: index.to_string(),
             reserve_bytes: Some(0),
+            // A test copies chunks into the directory of a peer without seeds.
+            adopts_data_directory: true,
             ..PeerConfig::new(fleet_path, data_directory, ([127, 0, 0, 1], 0).into())
         };
         let (sender, receiver) = tokio::sync::oneshot::channel();

@@ -247,6 +247,9 @@ fn holders_refer_to_the_advertised_address_of_a_cache() {
     cluster.peers().iter().for_each(LocalPeer::kill);
     peer.add_arguments(["--advertise", &advertised_address]);
     peer.start().unwrap();
+    // A peer listens before it binds the socket of the host's cache, which another could then take.
+    let has_cache = || cluster.run(&["cache", "status"]).exit_code() == Some(0);
+    wait_until(|| has_cache().then_some(()).ok_or("the cache does not answer".to_owned()));
     cluster.peers().iter().for_each(|peer| peer.start().unwrap());
     let zone = format!("--zone=zone-{index}");
     wait_until(|| {
