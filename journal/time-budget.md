@@ -180,3 +180,11 @@ the trailers within the 3 s that it allowed.
    Plain TCP itself misses 1.15 on the worst of these VMs.
 2. **Concurrent ingest.** A file ends with [the worst of its swarms](concurrent-ingest.md#the-bound).
 3. **Real rates.** Nothing here shows a read of 2 s, in which one timeout costs half of the time.
+
+## The fourth run
+
+**The questions.** One machine cannot hold 32 writers among 4,000 peers, or 75 readers that serve each other.
+
+1. What is the median slowdown of 32 concurrent writers now? The third run had 3.7, where the model predicted 2.5.
+2. Does the fix of unequal shares on a mount hold with 300 jobs?
+3. Do the scheduler's changes for the [real rates](real-rates.md) and the bug fixes of 0.4.0 keep the p99 at full size, without a failed read?
