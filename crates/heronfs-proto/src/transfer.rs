@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BLOCK_BYTES, Capability, ChunkBitmap, ChunkId, Contact, Hash, PeerId};
+use crate::{BLOCK_BYTES, Capability, ChunkBitmap, ChunkId, Contact, Hash, PeerId, SegmentId};
 
 /// The largest number of holders in [`ChunkHeader::downstream`].
 pub const MAX_CHAIN_LENGTH: usize = 8;
@@ -97,12 +97,26 @@ pub enum UploadFrame {
     Bypass(StreamId, Bypass),
     /// Asks for an [`UploadReply::Load`]. It is sent only from feature level 3.
     QueryLoad(WriterId),
+    /// Makes a chain count in [`HolderLoad`] before its first chunk, or ends that. It has no reply, and
+    /// is sent only from feature level 4.
+    Reserve(ChainReservation),
+}
+
+/// A writer's intent to send a segment through a holder. It is only a hint for other writers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChainReservation {
+    /// The writer.
+    pub writer_id: WriterId,
+    /// The segment.
+    pub segment_id: SegmentId,
+    /// False if the writer has chosen another holder.
+    pub is_reserved: bool,
 }
 
 /// What a further chain would share a holder's link with.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HolderLoad {
-    /// The running chains of large chunks, except those of the writer that asks.
+    /// The running and the reserved chains of large chunks, except those of the writer that asks.
     pub chain_count: u8,
     /// The traffic other than uploads that fills the link.
     pub other_traffic: Option<Contention>,

@@ -9,6 +9,7 @@ use heronfs_proto::{AvailabilityTier, BootTime, Contact, PeerId};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OnceCell};
 
+use crate::assignment::{Assignment, Candidate, PeerLoad, balance_holders};
 use crate::head_rotation::HeadRotation;
 use crate::holder_loads::{Claim, HolderLoads};
 use crate::penalties::Penalties;
@@ -29,9 +30,6 @@ const MAX_SEGMENT_REPLACEMENTS: usize = 32;
 const DOWNLOAD_REUSE_DELAY: Duration = Duration::from_secs(3);
 /// The holders of one attempt at a chunk that may be replaced.
 pub(crate) const MAX_REPLACEMENTS: usize = 16;
-/// A new chain moves only to a spare with at most this many other chains of its writer. Beyond that the swarm is
-/// saturated anyway, and the rank keeps the disks evenly filled.
-const MAX_SPARE_LOAD: usize = 1;
 
 /// The candidates for the holders of one segment. Clones share their replacements.
 #[derive(Clone, Debug)]
@@ -113,7 +111,6 @@ impl Chain {
         self.tiers = Arc::new(tiers);
         let tiers = Vec::from_iter(self.state.lock().candidates.iter().map(|it| self.get_tier(it)));
         self.tier_requirement = TierRequirement::from_placement(&tiers, self.target_copies);
-        tracing::debug!(requirement = ?self.tier_requirement, "starting a chain");
         self
     }
 
@@ -121,6 +118,41 @@ impl Chain {
     /// the spread over zones. That costs a connection to each holder, and needs feature level 3.
     pub fn with_load_queries(self) -> Self {
         Self { first_load_queries: Some(Arc::default()), ..self }
+    }
+
+    /// Returns the candidates in their current order, of which a spare must satisfy `is_usable`.
+    pub(crate) fn build_assignment(
+        &self,
+        mut is_usable: impl FnMut(&Contact) -> bool,
+    ) -> Assignment {
+        let find_zone_index = |peer_id| {
+            let zone = self.zones.get(&peer_id)?;
+            self.zones.values().position(|it| it == zone)
+        };
+        let describe_candidate = |&contact: &Contact| Candidate {
+            contact,
+            tier: self.get_tier(&contact),
+            zone_index: find_zone_index(contact.peer_id),
+            is_usable: is_usable(&contact),
+        };
+        let candidates =
+            Vec::from_iter(self.state.lock().candidates.iter().map(describe_candidate));
+        let holder_count = self.target_copies.min(candidates.len());
+        Assignment { candidates, holder_count, tier_requirement: self.tier_requirement }
+    }
+
+    /// Takes the order of the candidates from `assignment`, a changed result of [`Self::build_assignment`].
+    pub(crate) fn apply_assignment(&self, assignment: &Assignment) {
+        self.state.lock().candidates = assignment.candidates.iter().map(|it| it.contact).collect();
+    }
+
+    /// Records the first candidates in `loads`, so that the first chunk neither asks nor chooses again.
+    pub(crate) fn claim_assigned_holders(&self, now: BootTime, loads: &mut HolderLoads) {
+        self.remote_loads.lock().begin_queries(now);
+        self.first_load_queries.iter().for_each(|queries| drop(queries.set(())));
+        let state = &mut *self.state.lock();
+        let holder_count = self.target_copies.min(state.candidates.len());
+        state.claim = Some(loads.claim_holders(&state.candidates[..holder_count]));
     }
 
     /// Returns the load of `peer_id` in chains, those in `loads` included.
@@ -219,41 +251,21 @@ impl Penalties {
         loads: &mut HolderLoads,
         mut is_local: impl FnMut(&Contact) -> bool,
     ) {
+        if chain.state.lock().claim.is_none() {
+            let is_usable = |it: &Contact| !self.is_penalized(now, it.peer_id) && !is_local(it);
+            let mut segments = [chain.build_assignment(is_usable)];
+            balance_holders(&mut segments, |peer_id| PeerLoad {
+                own: loads.get_load(peer_id),
+                remote: chain.remote_loads.lock().get_load(peer_id),
+            });
+            chain.apply_assignment(&segments[0]);
+        }
         let mut state = chain.state.lock();
         let has_replacements = !state.replacements.is_empty();
-        let (is_new, candidates) = (state.claim.is_none(), &mut state.candidates);
-        let holder_count = chain.target_copies.min(candidates.len());
+        let holder_count = chain.target_copies.min(state.candidates.len());
         let get_load = |peer: &Contact| chain.get_load(peer.peer_id, loads);
-        // The most loaded holder sets the rate, so it chooses first.
-        let mut holder_indexes = Vec::from_iter((0..holder_count).filter(|_| is_new));
-        holder_indexes.sort_by_key(|&index| get_load(&candidates[index]));
-        for holder_index in holder_indexes.into_iter().rev() {
-            let holder = candidates[holder_index];
-            let others = candidates[..holder_count].iter().filter(|it| **it != holder);
-            let count_copies = |peer: &Contact| {
-                let same_host = others.clone().filter(|it| it.address.ip() == peer.address.ip());
-                (same_host.count(), chain.count_zone_copies(peer, others.clone()))
-            };
-            let is_usable = |spare: &Contact| {
-                get_load(spare) < get_load(&holder)
-                    && loads.get_load(spare.peer_id) <= MAX_SPARE_LOAD
-                    && count_copies(spare).0 <= count_copies(&holder).0
-                    && count_copies(spare).1 <= count_copies(&holder).1
-                    && chain.keeps_tiers(&holder, spare, others.clone())
-                    && !self.is_penalized(now, spare.peer_id)
-            };
-            let spares = (holder_count..candidates.len())
-                .filter(|&index| is_usable(&candidates[index]) && !is_local(&candidates[index]));
-            // The best tier is the scarce one, so a copy that does not need it leaves it to others.
-            let get_rank = |spare: &Contact| {
-                (get_load(spare), chain.get_tier(spare) < chain.get_tier(&holder))
-            };
-            if let Some(index) = spares.min_by_key(|&index| get_rank(&candidates[index])) {
-                candidates.swap(holder_index, index);
-            }
-        }
         // A spare that replaces a failed holder should be idle too. The order stays while one is in use.
-        let (holders, spares) = candidates.split_at_mut(holder_count);
+        let (holders, spares) = state.candidates.split_at_mut(holder_count);
         if !has_replacements && !holders.iter().any(|it| self.is_penalized(now, it.peer_id)) {
             spares.sort_by_key(get_load);
         }

@@ -13,6 +13,9 @@ pub(crate) struct HolderLoads {
     holders: BTreeMap<PeerId, Arc<()>>,
 }
 
+/// The counts of [`HolderLoads`] at one time.
+pub(crate) type OwnLoads = BTreeMap<PeerId, usize>;
+
 /// The share of one chain in [`HolderLoads`].
 #[derive(Debug)]
 pub(crate) struct Claim {
@@ -26,6 +29,10 @@ impl HolderLoads {
 
     pub(crate) fn get_load(&self, peer_id: PeerId) -> usize {
         self.holders.get(&peer_id).map_or(0, |chains| Arc::strong_count(chains) - 1)
+    }
+
+    pub(crate) fn take_snapshot(&self) -> OwnLoads {
+        self.holders.keys().map(|&peer_id| (peer_id, self.get_load(peer_id))).collect()
     }
 
     pub(crate) fn claim_holders(&mut self, holders: &[Contact]) -> Claim {

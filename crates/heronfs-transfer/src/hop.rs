@@ -9,8 +9,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use heronfs_net::{ConnectionKind, ConnectionReader, ConnectionWriter, ControlPool, Network};
 use heronfs_proto::transfer::{
-    Bypass, ChunkHeader, HolderEvent, HolderLoad, MAX_CHAIN_LENGTH, StreamId, UploadFrame,
-    UploadReply, WriterId,
+    Bypass, ChainReservation, ChunkHeader, HolderEvent, HolderLoad, MAX_CHAIN_LENGTH, StreamId,
+    UploadFrame, UploadReply, WriterId,
 };
 use heronfs_proto::{BootTime, Contact};
 use parking_lot::Mutex;
@@ -187,6 +187,14 @@ impl HopPool {
         state.load_waiters.retain(|waiter| !waiter.is_closed());
         state.load_waiters.push(sender);
         receiver
+    }
+
+    /// Sends `reservation` to `holder` ahead of any later load query, connecting if necessary.
+    pub(crate) fn send_reservation(&self, holder: Contact, reservation: ChainReservation) {
+        let mut hops = self.hops.lock();
+        let hop = self.get_or_spawn_hop(&mut hops, holder);
+        hop.state.lock().control_frames.push(UploadFrame::Reserve(reservation));
+        hop.has_frames.notify_one();
     }
 
     fn get_or_spawn_hop<'a>(

@@ -1,34 +1,52 @@
-//! A fluid model of concurrent writers among 4,000 peers, which calls the product's choice of blobs and holders.
+//! A fluid model of concurrent writers, which calls the product's choice of blobs and holders.
 //!
-//! Each writer stores files of 4 to 16 segments without a pause, over 10 times a holder's link. Links are
+//! All writers start together, and each stores 3 files without a pause, over 10 times a holder's link. Links are
 //! shared max-min fairly, and the chains of a file advance together. The unit of time is one segment on one link.
+//! The rank of a placement is an imitation. Queries take no time and are never late, but the writers that start
+//! together take their rounds in turn. There are no windows, disks or timeouts.
 //! `cargo test -p heronfs-transfer --lib ingest_model -- --include-ignored --nocapture` prints the results.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use heronfs_proto::transfer::{Contention, HolderLoad};
-use heronfs_proto::{AvailabilityTier, BootTime, Contact, PeerId};
+use heronfs_proto::{AvailabilityTier, BlobId, BootTime, Contact, PeerId, VolumeId};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
+use crate::blob_choice::{ChoiceStep, ReservationChange};
 use crate::chain::Chain;
-use crate::holder_loads::HolderLoads;
+use crate::holder_loads::{HolderLoads, OwnLoads};
 use crate::penalties::Penalties;
-use crate::{BLOB_CHOICE_COUNT, PlacedPeer, estimate_placement_cost};
+use crate::{BlobChoice, BlobPlacement};
 
-const PEER_COUNT: usize = 4000;
 const SWARM_SIZE: usize = 20;
+const ZONE_COUNT: usize = 40;
+const FILES_PER_WRITER: usize = 3;
 const WRITER_LINK: f64 = 10.0;
 const TIME_STEP: f64 = 0.05;
 /// The steps between two reports of contention for one chain.
 const REPORT_INTERVAL: usize = 4;
 
-#[derive(Clone, Copy, Debug)]
-struct Policy {
-    queries_loads: bool,
+#[derive(Clone, Debug)]
+struct Scenario {
+    peer_count: usize,
+    writer_count: usize,
+    segment_counts: RangeInclusive<usize>,
+    /// The most blobs that the index allocates for one file.
     blob_count: usize,
+    /// Whether reservations count in the replies of holders.
+    reserves: bool,
 }
+
+const CAMPUS: Scenario = Scenario {
+    peer_count: 4000,
+    writer_count: 32,
+    segment_counts: 4..=16,
+    blob_count: usize::MAX,
+    reserves: true,
+};
 
 /// Peers are identified by their index on the ring.
 struct ModelChain {
@@ -45,12 +63,15 @@ struct Writer {
     chains: Vec<ModelChain>,
     start: f64,
     progress: f64,
+    file_count: usize,
 }
 
 struct Model {
-    policy: Policy,
+    scenario: Scenario,
+    figures: Figures,
     random: SmallRng,
     is_always_on: Vec<bool>,
+    zones: Vec<usize>,
     /// The writer of each chain through each peer, oldest first.
     users: Vec<Vec<usize>>,
     link_usage: Vec<f64>,
@@ -64,6 +85,9 @@ struct Figures {
     holder_count: usize,
     /// The segments with under 4 always-on holders.
     deficient_count: usize,
+    blob_count: usize,
+    round_count: usize,
+    query_count: usize,
 }
 
 fn build_contact(index: usize) -> Contact {
@@ -71,62 +95,142 @@ fn build_contact(index: usize) -> Contact {
     Contact { peer_id: PeerId(index as u128), address }
 }
 
+fn list_candidates(chain: &Chain) -> Vec<usize> {
+    chain.build_assignment(|_| true).candidates.iter().map(|it| get_index(&it.contact)).collect()
+}
+
+fn get_index(contact: &Contact) -> usize {
+    contact.peer_id.0 as usize
+}
+
 impl Model {
-    /// Draws a key, and ranks its swarm as a placement does: 4 copies by tier, and idle links first.
-    fn draw_placement(&mut self) -> Vec<PlacedPeer> {
-        let first_index = self.random.random_range(0..PEER_COUNT);
-        let mut peers = Vec::from_iter((0..SWARM_SIZE).map(|offset| {
-            let index = (first_index + offset) % PEER_COUNT;
-            let tiers = [AvailabilityTier::SOMETIMES_OFF, AvailabilityTier::ALWAYS_ON];
-            let tier = tiers[usize::from(self.is_always_on[index])];
-            PlacedPeer {
-                peer_id: PeerId(index as u128),
-                tier,
-                is_busy: self.link_usage[index] > 0.5,
-            }
-        }));
-        peers.sort_by_cached_key(|peer| (peer.is_busy, self.random.random::<u32>()));
-        let is_best = |peer: &mut PlacedPeer| peer.tier == AvailabilityTier::ALWAYS_ON;
-        let mut placement = Vec::from_iter(peers.extract_if(.., is_best).take(4));
-        placement.append(&mut peers);
-        placement
+    /// Draws a key, and ranks its swarm as a placement does: 4 copies by tier, then idle links and new zones.
+    fn draw_chain(&mut self) -> Chain {
+        let first_index = self.random.random_range(0..self.users.len());
+        let mut members =
+            Vec::from_iter((first_index..first_index + SWARM_SIZE).map(|it| it % self.users.len()));
+        members.sort_by_cached_key(|_| self.random.random::<u32>());
+        let mut ranked = Vec::<usize>::new();
+        while ranked.len() < 6 {
+            let get_rank = |index: usize| {
+                let has_copy = ranked.iter().any(|&it| self.zones[it] == self.zones[index]);
+                (ranked.len() < 4 && !self.is_always_on[index], self.is_busy(index), has_copy)
+            };
+            let position = (0..members.len()).min_by_key(|&it| get_rank(members[it])).unwrap();
+            ranked.push(members.remove(position));
+        }
+        ranked.extend(members);
+        let list_ids = || ranked.iter().map(|&index| (PeerId(index as u128), index));
+        let always_on = list_ids().filter(|(_, index)| self.is_always_on[*index]);
+        Chain::new(ranked.iter().copied().map(build_contact).collect(), 6)
+            .with_tiers(always_on.map(|(id, _)| (id, AvailabilityTier::ALWAYS_ON)).collect())
+            .with_zones(list_ids().map(|(id, index)| (id, self.zones[index].to_string())).collect())
     }
 
-    fn start_file(&mut self, writer_index: usize, start: f64) {
-        let segment_count = self.random.random_range(4..=16);
-        let blobs = (0..self.policy.blob_count).map(|_| {
-            let placements = Vec::from_iter((0..segment_count).map(|_| self.draw_placement()));
-            (estimate_placement_cost(&placements, AvailabilityTier::ALWAYS_ON, 6), placements)
-        });
-        let (_, placements) = blobs.min_by(|a, b| a.0.total_cmp(&b.0)).unwrap();
-        self.writers[writer_index] = Writer { start, ..Writer::default() };
-        for (chain_index, peers) in placements.into_iter().enumerate() {
-            let candidates = Vec::from_iter(peers.iter().map(|peer| peer.peer_id.0 as usize));
-            let chain = Chain::new(candidates.iter().copied().map(build_contact).collect(), 6)
-                .with_tiers(peers.iter().map(|peer| (peer.peer_id, peer.tier)).collect());
-            let (holders, all_holders) = Default::default();
-            self.writers[writer_index].chains.push(ModelChain {
-                chain,
-                candidates,
-                holders,
-                all_holders,
+    fn is_busy(&self, index: usize) -> bool {
+        self.link_usage[index] > 0.5
+    }
+
+    fn add_blob(&mut self, choice: &mut BlobChoice, segment_count: usize) {
+        self.figures.blob_count += 1;
+        let sequence = self.figures.blob_count as u64;
+        let blob_id = BlobId { volume_id: VolumeId(1), epoch: 0, sequence };
+        let chains = Vec::from_iter((0..segment_count).map(|_| self.draw_chain()));
+        let candidates = chains.iter().flat_map(list_candidates).filter(|&it| self.is_busy(it));
+        let busy_ids = candidates.map(|index| PeerId(index as u128)).collect();
+        choice.add_blob(BlobPlacement { blob_id, chains, busy_ids }, |_| true);
+    }
+
+    fn get_load(&self, index: usize, writer_index: usize) -> Option<HolderLoad> {
+        let chain_count = self.users[index].iter().filter(|it| **it != writer_index).count() as u8;
+        Some(HolderLoad { chain_count, other_traffic: None })
+    }
+
+    fn set_user(&mut self, index: usize, writer_index: usize, is_user: bool) {
+        let users = &mut self.users[index];
+        match is_user {
+            true => users.push(writer_index),
+            false => drop(users.remove(users.iter().position(|it| *it == writer_index).unwrap())),
+        }
+    }
+
+    fn apply_reservations(&mut self, writer_index: usize, changes: Vec<ReservationChange>) {
+        for (_, holder, is_reserved) in changes {
+            if self.scenario.reserves {
+                self.set_user(get_index(&holder), writer_index, is_reserved);
+            }
+        }
+    }
+
+    /// Runs the choices of `writer_indexes` round by round, and then starts their chains.
+    fn start_files(&mut self, writer_indexes: Vec<usize>, start: f64) {
+        let mut choices = BTreeMap::new();
+        for &writer_index in &writer_indexes {
+            let segment_count = self.random.random_range(self.scenario.segment_counts.clone());
+            let mut choice = BlobChoice::new(SWARM_SIZE);
+            self.add_blob(&mut choice, segment_count);
+            choices.insert(writer_index, (choice, segment_count, 1));
+        }
+        let mut choosing_indexes = writer_indexes;
+        while !choosing_indexes.is_empty() {
+            choosing_indexes.retain(|&writer_index| {
+                let (choice, segment_count, blob_count) = choices.get_mut(&writer_index).unwrap();
+                let (step, changes) = choice.plan_step(&OwnLoads::new());
+                self.apply_reservations(writer_index, changes);
+                match &step {
+                    ChoiceStep::AddBlobs(count) => {
+                        for _ in 0..(self.scenario.blob_count - *blob_count).min(*count) {
+                            self.add_blob(choice, *segment_count);
+                            *blob_count += 1;
+                        }
+                    }
+                    ChoiceStep::QueryLoads(peers) => {
+                        self.figures.round_count += 1;
+                        self.figures.query_count += peers.len();
+                        for peer in peers {
+                            let load = self.get_load(get_index(peer), writer_index);
+                            choice.record_reply(peer.peer_id, load);
+                        }
+                    }
+                    ChoiceStep::Finish => {}
+                }
+                step != ChoiceStep::Finish
             });
-            self.update_chain(writer_index, chain_index, BootTime::ZERO);
+        }
+        for (writer_index, (choice, ..)) in choices {
+            let (_, chains, changes) = choice.finish(&OwnLoads::new());
+            self.apply_reservations(writer_index, changes);
+            let file_count = self.writers[writer_index].file_count + 1;
+            let mut writer = Writer { start, file_count, ..Writer::default() };
+            for chain in chains {
+                chain.claim_assigned_holders(BootTime::ZERO, &mut writer.loads);
+                let candidates = list_candidates(&chain);
+                let holders = candidates[..6].to_vec();
+                for &index in &holders {
+                    chain.record_receiver(PeerId(index as u128));
+                    if !self.scenario.reserves {
+                        self.set_user(index, writer_index, true);
+                    }
+                }
+                let all_holders = holders.iter().copied().collect();
+                writer.chains.push(ModelChain { chain, candidates, holders, all_holders });
+            }
+            self.writers[writer_index] = writer;
         }
     }
 
     /// Refreshes the loads of a chain, and applies the reports of its full holders with an earlier writer.
     fn update_chain(&mut self, writer_index: usize, chain_index: usize, now: BootTime) {
-        let (Writer { loads, chains, .. }, penalties) =
-            (&mut self.writers[writer_index], Penalties::default());
+        let (mut writer, penalties) =
+            (std::mem::take(&mut self.writers[writer_index]), Penalties::default());
+        let Writer { loads, chains, .. } = &mut writer;
         let ModelChain { chain, candidates, holders, all_holders } = &mut chains[chain_index];
-        for &index in candidates.iter().filter(|_| self.policy.queries_loads) {
-            let chain_count = self.users[index].iter().filter(|it| **it != writer_index).count();
-            let load = HolderLoad { chain_count: chain_count as u8, other_traffic: None };
-            chain.remote_loads.lock().record_reply(PeerId(index as u128), Some(load));
+        for &index in candidates.iter() {
+            let load = self.get_load(index, writer_index);
+            chain.remote_loads.lock().record_reply(PeerId(index as u128), load);
         }
         for &index in holders.iter() {
-            if self.link_usage[index] > 0.5 && self.users[index][0] != writer_index {
+            if self.is_busy(index) && self.users[index][0] != writer_index {
                 let peer_id = PeerId(index as u128);
                 penalties.replace_holder(now, chain, peer_id, Contention::Upload, loads, |_| false);
             }
@@ -134,26 +238,26 @@ impl Model {
         penalties.claim_holders(now, chain, loads, |_| false);
         let selected = penalties.select_holders(now, chain, 0, &[], |_| false);
         selected.iter().for_each(|holder| chain.record_receiver(holder.peer_id));
-        let selected = Vec::from_iter(selected.iter().map(|holder| holder.peer_id.0 as usize));
+        let selected = Vec::from_iter(selected.iter().map(get_index));
         let count_best =
             |peers: &[usize]| peers.iter().filter(|it| self.is_always_on[**it]).count();
         assert!(count_best(&selected) >= count_best(candidates).min(4), "a chain has lost a tier");
         for &index in holders.iter().filter(|it| !selected.contains(it)) {
-            let position = self.users[index].iter().position(|it| *it == writer_index);
-            self.users[index].remove(position.unwrap());
+            self.set_user(index, writer_index, false);
         }
         for &index in selected.iter().filter(|it| !holders.contains(it)) {
-            self.users[index].push(writer_index);
+            self.set_user(index, writer_index, true);
         }
         all_holders.extend(&selected);
         *holders = selected;
+        self.writers[writer_index] = writer;
     }
 
     /// Raises the rate of all chains together, and stops those of a writer once one of its links is full.
     fn advance_transfers(&mut self) {
         self.link_usage.fill(0.0);
         let mut chain_counts = Vec::from_iter(self.users.iter().map(|users| users.len() as f64));
-        let mut rising = Vec::from_iter(self.writers.iter_mut());
+        let mut rising = Vec::from_iter(self.writers.iter_mut().filter(|it| !it.chains.is_empty()));
         while !rising.is_empty() {
             let compute_rate = |writer: &Writer| {
                 let holders = writer.chains.iter().flat_map(|chain| &chain.holders);
@@ -171,10 +275,11 @@ impl Model {
         }
     }
 
-    fn finish_file(&mut self, writer_index: usize, time: f64, figures: &mut Figures) {
-        let Writer { chains, start, .. } = &self.writers[writer_index];
-        figures.slowdowns.push((time - start) * WRITER_LINK / chains.len() as f64);
-        for ModelChain { holders, all_holders, .. } in chains {
+    fn finish_file(&mut self, writer_index: usize, time: f64) {
+        let (Writer { chains, start, .. }, figures) =
+            (&mut self.writers[writer_index], &mut self.figures);
+        figures.slowdowns.push((time - *start) * WRITER_LINK / chains.len() as f64);
+        for ModelChain { holders, all_holders, .. } in chains.drain(..) {
             figures.segment_count += 1;
             figures.holder_count += all_holders.len();
             figures.deficient_count +=
@@ -184,60 +289,86 @@ impl Model {
     }
 }
 
-/// Returns the median slowdown, and the mean number of holders of a segment.
-fn simulate_ingest(policy: Policy, writer_count: usize, seed_count: u64) -> (f64, f64) {
+/// Returns the median slowdown, its 90th percentile, and the mean number of holders of a segment.
+fn simulate_ingest(scenario: Scenario, seed_count: u64) -> [f64; 3] {
+    let Scenario { peer_count, writer_count, .. } = scenario;
     let mut figures = Figures::default();
     for seed in 0..seed_count {
         let mut random = SmallRng::seed_from_u64(seed);
-        let is_always_on = (0..PEER_COUNT).map(|_| random.random_bool(0.35)).collect();
-        let (users, link_usage) = (vec![vec![]; PEER_COUNT], vec![0.0; PEER_COUNT]);
-        let writers = (0..writer_count).map(|_| Writer::default()).collect();
-        let mut model = Model { policy, random, is_always_on, users, link_usage, writers };
-        (0..writer_count).for_each(|index| model.start_file(index, 0.0));
-        for step in 1..=500 {
+        let mut model = Model {
+            scenario: scenario.clone(),
+            figures,
+            is_always_on: (0..peer_count).map(|_| random.random_bool(0.35)).collect(),
+            zones: (0..peer_count).map(|_| random.random_range(0..ZONE_COUNT)).collect(),
+            random,
+            users: vec![vec![]; peer_count],
+            link_usage: vec![0.0; peer_count],
+            writers: (0..writer_count).map(|_| Writer::default()).collect(),
+        };
+        model.start_files((0..writer_count).collect(), 0.0);
+        let mut step = 0;
+        while model.writers.iter().any(|writer| !writer.chains.is_empty()) {
+            step += 1;
             let time = step as f64 * TIME_STEP;
             model.advance_transfers();
+            let mut starting_indexes = Vec::new();
             for index in 0..writer_count {
-                if model.writers[index].progress >= 1.0 - 1e-9 {
-                    model.finish_file(index, time, &mut figures);
-                    model.start_file(index, time);
+                let Writer { ref chains, progress, file_count, .. } = model.writers[index];
+                let chain_count = chains.len();
+                if chain_count > 0 && progress >= 1.0 - 1e-9 {
+                    model.finish_file(index, time);
+                    starting_indexes.extend((file_count < FILES_PER_WRITER).then_some(index));
                 } else if (step + index) % REPORT_INTERVAL == 0 {
                     let now = BootTime::ZERO + Duration::from_secs_f64(time);
-                    let chain_count = model.writers[index].chains.len();
                     (0..chain_count).for_each(|it| model.update_chain(index, it, now));
                 }
             }
+            model.start_files(starting_indexes, time);
         }
+        figures = model.figures;
     }
     figures.slowdowns.sort_by(f64::total_cmp);
     let [median, p90, max] =
         [50, 90, 100].map(|it| figures.slowdowns[(figures.slowdowns.len() - 1) * it / 100]);
+    let mean = figures.slowdowns.iter().sum::<f64>() / figures.slowdowns.len() as f64;
     let [holder_count, deficient_share] = [figures.holder_count, figures.deficient_count]
         .map(|count| count as f64 / figures.segment_count as f64);
+    let [blob_count, round_count, query_count] =
+        [figures.blob_count, figures.round_count, figures.query_count]
+            .map(|count| count as f64 / figures.slowdowns.len() as f64);
     println!(
-        "{writer_count} writers, {policy:?}: slowdown {median:.2}, p90 {p90:.2}, max {max:.1}; \
-         {holder_count:.2} holders; {deficient_share:.3} of the segments below 4 always-on copies"
+        "{scenario:?}:\n  slowdown {median:.2}, mean {mean:.2}, p90 {p90:.2}, max {max:.1}; \
+         {holder_count:.2} holders; {deficient_share:.3} of the segments below 4 always-on copies; \
+         {blob_count:.1} blobs, {round_count:.1} rounds and {query_count:.0} queries for a file"
     );
-    (median, holder_count)
+    [median, p90, holder_count]
 }
 
 #[test]
 fn choice_of_blobs_and_holders_speeds_up_concurrent_writers_with_fewer_holders() {
-    let [blind, informed] =
-        [(false, 1), (true, BLOB_CHOICE_COUNT)].map(|(queries_loads, blob_count)| {
-            simulate_ingest(Policy { queries_loads, blob_count }, 32, 1)
-        });
-    assert!(informed.0 < 0.8 * blind.0 && informed.1 < blind.1, "{blind:?}, {informed:?}");
+    let blind = simulate_ingest(Scenario { blob_count: 1, reserves: false, ..CAMPUS }, 1);
+    let informed = simulate_ingest(CAMPUS, 1);
+    assert!(informed[0] < 0.8 * blind[0] && informed[2] < blind[2], "{blind:?}, {informed:?}");
+}
+
+#[test]
+fn sixteen_chains_among_160_peers_have_at_most_two_on_a_holder() {
+    let scenario = Scenario { peer_count: 160, writer_count: 1, segment_counts: 16..=16, ..CAMPUS };
+    let [_, p90, _] = simulate_ingest(scenario, 4);
+    assert!(p90 < 1.26, "{p90}");
 }
 
 #[test]
 #[ignore = "it only prints figures"]
 fn print_policies() {
-    for writer_count in [1, 32, 64] {
-        for (queries_loads, blob_count) in
-            [(false, 1), (true, 1), (false, 8), (true, 8), (true, 32)]
-        {
-            simulate_ingest(Policy { queries_loads, blob_count }, writer_count, 3);
+    for (peer_count, writer_count, segment_counts, seed_count) in
+        [(160, 1, 16..=16, 50), (4000, 1, 4..=16, 50), (4000, 32, 4..=16, 8), (4000, 64, 4..=16, 4)]
+    {
+        for (blob_count, reserves) in [(1, false), (8, true), (32, false), (32, true)] {
+            let segment_counts = segment_counts.clone();
+            let scenario =
+                Scenario { peer_count, writer_count, segment_counts, blob_count, reserves };
+            simulate_ingest(scenario, seed_count);
         }
     }
 }

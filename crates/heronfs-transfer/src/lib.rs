@@ -8,7 +8,9 @@
 //! writer's window bounds the bytes in flight. A silent hop is therefore the fault of that hop
 //! alone, and its sender bypasses it.
 
+mod assignment;
 mod attempt_limit;
+mod blob_choice;
 mod bundler;
 mod chain;
 mod chain_counter;
@@ -22,7 +24,6 @@ mod ingest_model;
 mod local_addresses;
 mod monitor;
 mod penalties;
-mod placement_cost;
 mod remote_loads;
 mod server;
 mod stall_timeout;
@@ -30,11 +31,11 @@ mod tier_requirement;
 mod uploader;
 mod window;
 
+pub use blob_choice::{BlobChoice, BlobPlacement};
 pub use bundler::Bundler;
 pub use chain::Chain;
 pub use digest::BlockVerifier;
 pub use heronfs_memory::PooledBuffer;
-pub use placement_cost::{BLOB_CHOICE_COUNT, PlacedPeer, estimate_placement_cost};
 pub use server::{BlockTraffic, ChunkSink, UploadServer, read_block};
 pub use uploader::{OutgoingChunk, PauseGuard, StoredCopies, UploadError, Uploader};
 pub use window::{Window, WindowPermit};

@@ -253,6 +253,10 @@ impl ChainMonitor {
         self.penalties.claim_holders(now, chain, &mut self.holder_loads, is_local);
     }
 
+    pub(crate) fn is_penalized(&self, now: BootTime, peer_id: PeerId) -> bool {
+        self.penalties.is_penalized(now, peer_id)
+    }
+
     /// Returns the holders of the next chunk of `chain`, and its usable spares.
     pub(crate) fn split_candidates(
         &self,

@@ -17,8 +17,6 @@ use crate::stall_timeout::STALL_TIMEOUT;
 
 /// A running chain repeats its queries at most this often.
 const QUERY_INTERVAL: Duration = Duration::from_secs(1);
-/// Once half of the peers have replied, the others get twice that time and this much.
-const REPLY_MARGIN: Duration = Duration::from_millis(30);
 /// A download has no other link, so it outweighs the chains of a holder. So does a missing reply.
 const DOWNLOAD_LOAD: usize = 8;
 
@@ -46,6 +44,21 @@ impl RemoteLoads {
         *entry = load.or(*entry);
     }
 
+    pub(crate) fn was_asked(&self, peer_id: PeerId) -> bool {
+        self.loads.contains_key(&peer_id)
+    }
+
+    /// Returns whether any peer has replied that it has a load.
+    pub(crate) fn has_load(&self) -> bool {
+        self.loads.values().flatten().any(|load| *load != HolderLoad::default())
+    }
+
+    /// Returns a copy with only the replies of `peer_ids`.
+    pub(crate) fn select_peers(&self, peer_ids: impl Iterator<Item = PeerId>) -> Self {
+        let loads = peer_ids.filter_map(|id| Some((id, *self.loads.get(&id)?))).collect();
+        Self { loads, ..Self::default() }
+    }
+
     /// Returns the chains of other writers through `peer_id`.
     pub(crate) fn get_chain_count(&self, peer_id: PeerId) -> usize {
         self.loads.get(&peer_id).copied().flatten().map_or(0, |load| load.chain_count.into())
@@ -62,11 +75,13 @@ impl RemoteLoads {
     }
 }
 
-/// Asks `peers` for their load. The result is `None` for one that is much later than the others.
+/// Asks `peers` for their load. Once half of them have replied, the others get twice that time and
+/// `reply_margin`. The result is `None` for a later one.
 pub(crate) async fn query_loads(
     pool: &HopPool,
     writer_id: WriterId,
     peers: &[Contact],
+    reply_margin: Duration,
 ) -> BTreeMap<PeerId, Option<HolderLoad>> {
     let query_peer = |&peer: &Contact| {
         let reply = pool.query_load(peer, writer_id);
@@ -80,7 +95,7 @@ pub(crate) async fn query_loads(
         loads.insert(peer_id, load);
         reply_count += usize::from(load.is_some());
         if 2 * reply_count >= peers.len() {
-            deadline = deadline.min(start + 2 * start.elapsed() + REPLY_MARGIN);
+            deadline = deadline.min(start + 2 * start.elapsed() + reply_margin);
         }
     }
     loads

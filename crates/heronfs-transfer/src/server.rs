@@ -305,6 +305,9 @@ impl<S: ChunkSink> UploadServer<S> {
                     other_traffic: self.sink.get_other_traffic(),
                 }));
             }
+            UploadFrame::Reserve(reservation) => {
+                self.chains.lock().update_reservation(BootTime::now(), reservation);
+            }
             UploadFrame::Cancel(stream_id) => session.end_stream(stream_id),
             UploadFrame::Bypass(stream_id, bypass) => {
                 if let Some(stream) = session.streams.lock().get(&stream_id) {

@@ -1,5 +1,7 @@
 //! The writer's end of a chain.
 
+mod load_queries;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,7 +26,6 @@ use crate::forward::{ChunkFeed, add_bypass, forward_chunk, send_directly};
 use crate::hop::{HEARTBEAT_INTERVAL, HopPool};
 use crate::local_addresses::LocalAddresses;
 use crate::monitor::{ChainMonitor, ChunkStart};
-use crate::remote_loads::query_loads;
 use crate::window::{LinkMeter, Window, WindowPermit};
 
 /// The bytes that may be on their way to the head of one chain, and at least on the writer's own link.
@@ -105,6 +106,7 @@ pub struct Uploader(Arc<UploaderState>);
 
 struct UploaderState {
     writer_id: WriterId,
+    network: Network,
     pool: HopPool,
     transmit_window: Arc<Window>,
     upload_window: Arc<Window>,
@@ -148,7 +150,8 @@ impl Uploader {
         Self(Arc::new(UploaderState {
             writer_id: WriterId(rand::random()),
             chunk_size: network.parameters().chunk_size,
-            pool: HopPool::new(network),
+            pool: HopPool::new(network.clone()),
+            network,
             transmit_window: Window::new(TRANSMIT_WINDOW_BYTES),
             upload_window: Window::new(UPLOAD_WINDOW_BYTES),
             link_meter: Mutex::default(),
@@ -287,30 +290,8 @@ impl UploaderState {
         upload_bytes / chain_count.max(1)
     }
 
-    /// Waits for the first load queries of `chain`, and repeats them in the background when they are due.
-    async fn update_loads(self: &Arc<Self>, chain: &Chain) {
-        let Some(first_queries) = &chain.first_load_queries else { return };
-        let is_due = chain.remote_loads.lock().begin_queries(BootTime::now());
-        if first_queries.initialized() && is_due {
-            let (state, chain) = (self.clone(), chain.clone());
-            tokio::spawn(async move { state.query_candidates(&chain).await });
-        }
-        first_queries.get_or_init(|| self.query_candidates(chain)).await;
-    }
-
-    /// Asks the holders of `chain` for their load, and also its spares unless every holder is idle.
-    async fn query_candidates(&self, chain: &Chain) {
-        let query_peers = async |peers: &[Contact]| {
-            let loads = query_loads(&self.pool, self.writer_id, peers).await;
-            loads
-                .into_iter()
-                .for_each(|(id, load)| chain.remote_loads.lock().record_reply(id, load));
-        };
-        let (holders, spares) = self.monitor.lock().split_candidates(BootTime::now(), chain);
-        query_peers(&holders).await;
-        if chain.is_any_loaded(&holders, &self.monitor.lock().holder_loads) {
-            query_peers(&spares).await;
-        }
+    fn is_local(&self, holder: &Contact) -> bool {
+        self.local_addresses.lock().is_on_local_link(holder.address.ip())
     }
 
     async fn run_attempt(
@@ -321,8 +302,7 @@ impl UploaderState {
         outcome: &mut Outcome,
     ) {
         let (chunk_index, length) = (header.chunk_id.index, header.digest.length);
-        let is_local =
-            |holder: &Contact| self.local_addresses.lock().is_on_local_link(holder.address.ip());
+        let is_local = |holder: &Contact| self.is_local(holder);
         if is_large_chunk(self.chunk_size, length) {
             self.monitor.lock().claim_holders(BootTime::now(), chain, is_local);
         }

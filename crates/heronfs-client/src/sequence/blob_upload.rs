@@ -158,7 +158,12 @@ impl BlobUpload {
     /// Uses `candidates`, a recent placement of the first segment, instead of a lookup.
     pub fn set_first_placement(&mut self, candidates: Vec<Contact>) {
         let segment_id = ChunkId { blob_id: self.allocation.blob_id, index: 0 }.segment_id();
-        self.candidates.insert(segment_id, candidates.into());
+        self.set_placement(segment_id, candidates.into());
+    }
+
+    /// Like [`Self::set_first_placement`], for `segment_id`.
+    pub fn set_placement(&mut self, segment_id: SegmentId, candidates: Arc<[Contact]>) {
+        self.candidates.insert(segment_id, candidates);
     }
 
     /// Appends a chunk of `length` bytes. The caller keeps its bytes until it is stored.

@@ -60,7 +60,7 @@ impl Client {
         self.extend_timeout(expect_reply!(allocation, Some(allocation) => allocation)?).await
     }
 
-    async fn extend_timeout(&self, allocation: Allocation) -> Result<Allocation> {
+    pub(super) async fn extend_timeout(&self, allocation: Allocation) -> Result<Allocation> {
         // The last keep-alive can precede an outage by its interval.
         let extra_timeout = (self.timeout().saturating_add(2 * UPLOAD_KEEP_ALIVE_INTERVAL))
             .saturating_sub(UPLOAD_TIMEOUT)
@@ -172,26 +172,38 @@ impl Client {
     }
 }
 
-/// Abandons a pending blob when dropped, so that its chunks are reclaimed before its timeout.
+/// Abandons pending blobs of one volume when dropped, so that their chunks are reclaimed before their timeout.
 pub(super) struct PendingBlob {
     client: Client,
-    blob_id: Option<BlobId>,
+    blob_ids: Vec<BlobId>,
 }
 
 impl PendingBlob {
     pub(super) fn new(client: Client, blob_id: BlobId) -> Self {
-        Self { client, blob_id: Some(blob_id) }
+        Self { client, blob_ids: vec![blob_id] }
+    }
+
+    /// Adds the alternatives to the blob, until [`Self::select_blob`].
+    pub(super) fn add_alternatives(&mut self, blob_ids: impl Iterator<Item = BlobId>) {
+        self.blob_ids.extend(blob_ids);
+    }
+
+    /// Abandons all blobs except `blob_id`, with one request.
+    pub(super) fn select_blob(&mut self, blob_id: BlobId) {
+        let blob_ids = self.blob_ids.extract_if(.., |id| *id != blob_id).collect();
+        drop(Self { client: self.client.clone(), blob_ids });
     }
 
     /// Keeps the blob, which is committed or may be.
     pub(super) fn disarm(&mut self) {
-        self.blob_id = None;
+        self.blob_ids.clear();
     }
 }
 
 impl Drop for PendingBlob {
     fn drop(&mut self) {
-        let Some(blob_id) = self.blob_id else { return };
-        self.client.spawn_release(blob_id.volume_id.into(), UploadRequest::Abandon(vec![blob_id]));
+        let Some(group) = self.blob_ids.first().map(|id| id.volume_id.into()) else { return };
+        self.client
+            .spawn_release(group, UploadRequest::Abandon(std::mem::take(&mut self.blob_ids)));
     }
 }

@@ -6,6 +6,7 @@ mod backing_file;
 mod backlog_window;
 mod batch;
 mod blob_choice;
+mod chain_cache;
 mod chunk;
 mod chunk_buffer;
 mod chunk_sender;

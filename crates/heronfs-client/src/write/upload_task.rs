@@ -2,16 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::pin::pin;
-use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use heronfs_proto::path::Name;
-use heronfs_proto::{BootTime, ChunkId, Contact, FeatureLevel, SegmentId};
+use heronfs_proto::{BootTime, ChunkId};
 use heronfs_transfer::{Bundler, Chain, OutgoingChunk, StoredCopies, UploadError};
 use tokio::sync::{mpsc, watch};
 
+use super::allocation::PendingBlob;
 use super::chunk::{HashedChunk, RootHasher};
 use super::upload_key::UploadKey;
 use super::{StoredContent, WriteState};
@@ -39,8 +39,10 @@ pub(super) async fn upload_blob(
     key: UploadKey,
 ) -> Result<StoredContent> {
     let allocation = client.allocate_blob(&volume, expected_bytes, is_small).await?;
-    let (allocation, pending_blob) = client.choose_blob(&volume, allocation, expected_bytes).await;
+    let mut pending_blob = PendingBlob::new(client.clone(), allocation.blob_id);
     key.choose_key(&client)?;
+    let (allocation, mut chains) =
+        client.choose_blob(&volume, allocation, expected_bytes, &mut pending_blob).await?;
     let placement = client.find_placement(allocation.blob_id).await;
     let mut upload =
         BlobUpload::new(BootTime::now(), client.router(), allocation, client.timeout())
@@ -48,12 +50,14 @@ pub(super) async fn upload_blob(
     if let Some(candidates) = placement {
         upload.set_first_placement(candidates);
     }
+    for (&segment_id, (candidates, _)) in &chains.0 {
+        upload.set_placement(segment_id, candidates.clone());
+    }
     let chunks = stream::poll_fn(|context| receiver.poll_recv(context)).then(|chunk| chunk);
     let mut chunks = pin!(chunks);
     let (chunk_size, mut is_input_open) = (client.parameters().chunk_size, true);
     let mut root_hasher = RootHasher::default();
     let mut unstored_chunks = BTreeMap::<ChunkId, HashedChunk>::new();
-    let mut chains = ChainCache::default();
     let mut transfers = FuturesUnordered::new();
     let mut driver = client.create_call_driver();
     loop {
@@ -119,24 +123,4 @@ fn transfer_chunk<'a>(
         }
     };
     upload.map(move |result| (chunk_id, result)).boxed()
-}
-
-/// The chain of the latest placement of each unfinished segment, which its chunks share.
-#[derive(Default)]
-struct ChainCache(BTreeMap<SegmentId, (Arc<[Contact]>, Chain)>);
-
-impl ChainCache {
-    fn get_chain(&mut self, client: &Client, transfer: &ChunkTransfer, may_be_long: bool) -> Chain {
-        let (segment_id, candidates) = (transfer.chunk_id.segment_id(), &transfer.candidates);
-        self.0.retain(|id, (cached, _)| *id != segment_id || Arc::ptr_eq(cached, candidates));
-        let build_chain = || {
-            let mut chain = Chain::new(candidates.to_vec(), client.parameters().target_copies);
-            if may_be_long && client.network().get_feature_level() >= FeatureLevel::LEVEL_3 {
-                chain = chain.with_load_queries();
-            }
-            let chain = chain.with_tiers(client.router().list_tiers(candidates));
-            (candidates.clone(), chain.with_zones(client.router().list_zones(candidates)))
-        };
-        self.0.entry(segment_id).or_insert_with(build_chain).1.clone()
-    }
 }

@@ -1,0 +1,102 @@
+//! The load queries and the reservations of a writer.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use heronfs_proto::transfer::ChainReservation;
+use heronfs_proto::{BlobId, BootTime, Contact, FeatureLevel};
+use tokio::time::Instant;
+
+use super::{Uploader, UploaderState};
+use crate::blob_choice::{BlobChoice, BlobPlacement, ChoiceStep, ReservationChange};
+use crate::chain::Chain;
+use crate::remote_loads::query_loads;
+
+/// Once half of the peers have replied, the others get twice that time and this much, if a chunk waits.
+const SHORT_REPLY_MARGIN: Duration = Duration::from_millis(30);
+/// The same before a whole segment, and in the background. The handshake with a loaded peer passes the
+/// queue of its link three times, and a missing reply would hide how many chains it has.
+const LONG_REPLY_MARGIN: Duration = Duration::from_millis(150);
+/// One call of [`Uploader::advance_choice`] starts no round of queries after this long.
+const CHOICE_TIMEOUT: Duration = Duration::from_secs(1);
+
+impl Uploader {
+    /// Adds the blob of `placement` to `choice`.
+    pub fn add_blob(&self, choice: &mut BlobChoice, placement: BlobPlacement) {
+        let (now, monitor) = (BootTime::now(), self.0.monitor.lock());
+        choice.add_blob(placement, |it| {
+            !monitor.is_penalized(now, it.peer_id) && !self.0.is_local(it)
+        });
+    }
+
+    /// Reserves and asks holders until `choice`, which must have a blob, is ready for
+    /// [`Self::finish_choice`], or until it could use the returned number of further blobs.
+    pub async fn advance_choice(&self, choice: &mut BlobChoice) -> Option<usize> {
+        let (state, deadline) = (&self.0, Instant::now() + CHOICE_TIMEOUT);
+        while Instant::now() < deadline {
+            let own_loads = state.monitor.lock().holder_loads.take_snapshot();
+            let (step, changes) = choice.plan_step(&own_loads);
+            state.send_reservations(changes);
+            let peers = match step {
+                ChoiceStep::AddBlobs(blob_count) => return Some(blob_count),
+                ChoiceStep::QueryLoads(peers) => peers,
+                ChoiceStep::Finish => break,
+            };
+            let loads = query_loads(&state.pool, state.writer_id, &peers, LONG_REPLY_MARGIN).await;
+            tracing::trace!(?loads, "asked the holders of a blob");
+            loads.into_iter().for_each(|(peer_id, load)| choice.record_reply(peer_id, load));
+        }
+        None
+    }
+
+    /// Returns the best blob of `choice`, and its chains, which count as running.
+    pub fn finish_choice(&self, choice: BlobChoice) -> (BlobId, Vec<Chain>) {
+        let mut monitor = self.0.monitor.lock();
+        let (blob_id, chains, changes) = choice.finish(&monitor.holder_loads.take_snapshot());
+        for chain in &chains {
+            chain.claim_assigned_holders(BootTime::now(), &mut monitor.holder_loads);
+        }
+        drop(monitor);
+        self.0.send_reservations(changes);
+        (blob_id, chains)
+    }
+}
+
+impl UploaderState {
+    fn send_reservations(&self, changes: Vec<ReservationChange>) {
+        if self.network.get_feature_level() < FeatureLevel::LEVEL_4 {
+            return;
+        }
+        for (segment_id, holder, is_reserved) in changes {
+            let reservation =
+                ChainReservation { writer_id: self.writer_id, segment_id, is_reserved };
+            self.pool.send_reservation(holder, reservation);
+        }
+    }
+
+    /// Waits for the first load queries of `chain`, and repeats them in the background when they are due.
+    pub(super) async fn update_loads(self: &Arc<Self>, chain: &Chain) {
+        let Some(first_queries) = &chain.first_load_queries else { return };
+        let is_due = chain.remote_loads.lock().begin_queries(BootTime::now());
+        if first_queries.initialized() && is_due {
+            let (state, chain) = (self.clone(), chain.clone());
+            tokio::spawn(async move { state.query_candidates(&chain, LONG_REPLY_MARGIN).await });
+        }
+        first_queries.get_or_init(|| self.query_candidates(chain, SHORT_REPLY_MARGIN)).await;
+    }
+
+    /// Asks the holders of `chain` for their load, and also its spares unless every holder is idle.
+    async fn query_candidates(&self, chain: &Chain, reply_margin: Duration) {
+        let query_peers = async |peers: &[Contact]| {
+            let loads = query_loads(&self.pool, self.writer_id, peers, reply_margin).await;
+            loads
+                .into_iter()
+                .for_each(|(id, load)| chain.remote_loads.lock().record_reply(id, load));
+        };
+        let (holders, spares) = self.monitor.lock().split_candidates(BootTime::now(), chain);
+        query_peers(&holders).await;
+        if chain.is_any_loaded(&holders, &self.monitor.lock().holder_loads) {
+            query_peers(&spares).await;
+        }
+    }
+}
