@@ -29,6 +29,8 @@ const DEAD_TIMEOUT: Duration = Duration::from_secs(4);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The blocks that are written together. Larger writes cost less CPU for each byte.
 const BLOCKS_PER_WRITE: usize = 4;
+/// A block of this length is not written together with the first `Begin` of an idle hop.
+const MIN_SEPARATE_BLOCK_BYTES: usize = 4 << 10;
 /// Each holder of a chain causes at most four events: contended, received, stored and failed.
 const EVENT_QUEUE_LENGTH: usize = 4 * (MAX_CHAIN_LENGTH + MAX_REPLACEMENTS + 1);
 
@@ -305,8 +307,16 @@ impl HopState {
 
     /// Returns the encoded frames and the payloads of the next write.
     fn take_frames(&mut self) -> io::Result<Vec<Bytes>> {
+        // A holder sends heartbeats only once it has decrypted a `Begin`. On a slow link, a TLS record
+        // that a block fills takes longer than the stall timeout.
+        let is_begin = |frame: &&UploadFrame| matches!(frame, UploadFrame::Begin(..));
+        let begin_count = self.control_frames.iter().filter(is_begin).count();
+        let is_first_write = begin_count > 0
+            && begin_count >= self.streams.len()
+            && self.blocks.values().any(|block| block.len() >= MIN_SEPARATE_BLOCK_BYTES);
+        let block_count = if is_first_write { 0 } else { BLOCKS_PER_WRITE };
         let control_frames = self.control_frames.drain(..).map(|frame| (frame, None));
-        let blocks = std::iter::from_fn(|| self.blocks.pop_first()).take(BLOCKS_PER_WRITE);
+        let blocks = std::iter::from_fn(|| self.blocks.pop_first()).take(block_count);
         let block_frames = blocks
             .map(|((id, _), block)| (UploadFrame::Block(id, block.len() as u32), Some(block)));
         let mut pieces = Vec::new();
@@ -427,5 +437,37 @@ impl HopEvents {
     /// Returns the next event, or `None` at the end of the stream.
     pub(crate) async fn receive_event(&mut self) -> Result<Option<HolderEvent>, HopFailed> {
         self.0.recv().await.ok_or(HopFailed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use heronfs_proto::transfer::ChunkDigest;
+    use heronfs_proto::{BLOCK_BYTES, BlobId, ChunkId, ClusterParameters, VolumeId};
+
+    use super::*;
+    use crate::chain::tests::build_contact;
+
+    #[tokio::test]
+    async fn only_the_first_stream_of_a_hop_begins_in_a_write_without_blocks() {
+        let cluster = heronfs_net::create_cluster(ClusterParameters::default()).unwrap();
+        let pool = HopPool::new(Network::new(&cluster.admin).unwrap());
+        let blob_id = BlobId { volume_id: VolumeId(1), epoch: 0, sequence: 1 };
+        let header = ChunkHeader {
+            chunk_id: ChunkId { blob_id, index: 0 },
+            writer_id: WriterId::default(),
+            digest: ChunkDigest { length: BLOCK_BYTES as u32, block_hashes: Vec::new() },
+            capability: Default::default(),
+            downstream: Vec::new(),
+            bundle: None,
+        };
+        let streams = [[1, 2], [3, 0]].map(|expected_counts| {
+            let (stream, _) = pool.open_stream(build_contact(1), header.clone()).unwrap();
+            stream.send_block(0, vec![0; BLOCK_BYTES].into());
+            let count_pieces = |()| stream.hop.state.lock().take_frames().unwrap().len();
+            assert_eq!([(); 2].map(count_pieces), expected_counts);
+            stream
+        });
+        drop(streams);
     }
 }
