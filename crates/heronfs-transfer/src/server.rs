@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::pin::pin;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -32,6 +33,8 @@ const MIN_UPLOAD_COST_BYTES: u32 = 64 << 10;
 const REPLY_QUEUE_LENGTH: usize = 1 << 15;
 /// A connection that delivers no frame for this long is closed, and its uploads are discarded.
 const RECEIVE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The same while the holder stores or forwards a complete chunk, for which the sender owes no frame.
+const FORWARDING_TIMEOUT: Duration = Duration::from_secs(300);
 /// The disk is slow once [`MIN_SLOW_STORE_COUNT`] consecutive chunks each took this long to store.
 const SLOW_STORE_DURATION: Duration = Duration::from_millis(80);
 const MIN_SLOW_STORE_COUNT: u32 = 2;
@@ -139,6 +142,10 @@ impl Session {
         {
             self.report_state(stream_id, CopyState::Contended(contention));
         }
+    }
+
+    fn has_complete_stream(&self) -> bool {
+        self.streams.lock().values().any(|stream| stream.receiving.is_none())
     }
 
     fn end_stream(&self, stream_id: StreamId) {
@@ -258,8 +265,15 @@ impl<S: ChunkSink> UploadServer<S> {
         session: &Arc<Session>,
     ) -> io::Result<()> {
         loop {
-            let receiving = self.read_frame(&mut reader, sender, session);
-            tokio::time::timeout(RECEIVE_TIMEOUT, receiving).await??;
+            let mut receiving = pin!(self.read_frame(&mut reader, sender, session));
+            let mut silence = Duration::ZERO;
+            loop {
+                silence += RECEIVE_TIMEOUT;
+                match tokio::time::timeout(RECEIVE_TIMEOUT, &mut receiving).await {
+                    Err(_) if silence < FORWARDING_TIMEOUT && session.has_complete_stream() => {}
+                    result => break result??,
+                }
+            }
         }
     }
 

@@ -6,10 +6,11 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use heronfs_net::{Network, NewCluster, create_cluster};
+use heronfs_net::{ConnectionKind, Network, NewCluster, create_cluster};
 use heronfs_proto::hash_tree::hash_blocks;
 use heronfs_proto::transfer::{
-    ChunkHeader, Contention, CopyState, HolderEvent, UploadFailure, UploadFrame, UploadReply,
+    ChunkDigest, ChunkHeader, Contention, CopyState, HolderEvent, StreamId, UploadFailure,
+    UploadFrame, UploadReply,
 };
 use heronfs_proto::{
     AvailabilityTier, BLOCK_BYTES, BlobId, Capability, ChunkId, ChunkSize, ClusterParameters,
@@ -644,6 +645,26 @@ async fn blocks_that_reach_the_last_holder_count_as_progress() {
         tokio::join!(fixture.upload_chunk(0, CHUNK_BYTES), wait_for_late_block);
     assert_eq!(result.unwrap(), [0, 1, 2]);
     assert!(fixture.uploader.get_last_progress() > late_time);
+}
+
+#[tokio::test]
+async fn silent_sender_keeps_its_connection_while_the_holder_works_on_its_complete_chunk() {
+    let fixture = Fixture::start(1, &[(0, Behavior::StalledDisk)]);
+    let network = Network::new(&fixture.cluster.admin).unwrap();
+    let connecting = network.connect(fixture.holders[0].contact.into(), ConnectionKind::Transfer);
+    let (mut reader, mut writer) = connecting.await.unwrap().into_split();
+    let OutgoingChunk { chunk_id, data, block_hashes, capability } = build_chunk(0, 10);
+    let (digest, (writer_id, downstream, bundle)) =
+        (ChunkDigest { length: 10, block_hashes }, Default::default());
+    let header = ChunkHeader { chunk_id, writer_id, digest, capability, downstream, bundle };
+    writer.write_frame(&UploadFrame::Begin(StreamId(0), header)).await.unwrap();
+    writer.write_frame_with_payload(&UploadFrame::Block(StreamId(0), 10), &data).await.unwrap();
+    while !matches!(reader.read_frame().await.unwrap(), UploadReply::Event(..)) {}
+    tokio::time::pause();
+    tokio::time::sleep(std::time::Duration::from_secs(100)).await;
+    tokio::time::resume();
+    writer.write_frame(&UploadFrame::QueryLoad(writer_id)).await.unwrap();
+    while !matches!(reader.read_frame().await.unwrap(), UploadReply::Load(_)) {}
 }
 
 #[tokio::test]
