@@ -96,8 +96,8 @@ pub use namespace::WriteOptions;
 pub use progress::ProgressSnapshot;
 pub use protection::PurgeSummary;
 pub use read::{
-    File, OpenOptions, Preload, PrivateCache, ReadStream, compute_download_concurrency,
-    has_same_content,
+    File, HoleQuery, OpenOptions, Preload, PrivateCache, ReadStream, SparseRanges,
+    compute_download_concurrency, has_same_content,
 };
 pub use seeds::SeedResolver;
 pub use sequence::Splice;

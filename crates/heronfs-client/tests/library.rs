@@ -59,7 +59,15 @@ async fn concurrent_scans_with_holes_steps_back_and_a_pause_read_the_right_bytes
     let scan_file = async |max_gap: usize, pause_offset: usize| {
         let (file, mut offset) = (file.duplicate(), 0);
         let check_range = async |start: usize, end: usize| {
-            let pieces = file.read_missing_pieces(start as u64..end as u64, start as u64).await;
+            let range = start as u64..end as u64;
+            let query = file.start_hole_query(&range, range.start);
+            let pieces = file.read_missing_pieces(range).await;
+            if let Some(query) = query {
+                // Later reads are within these holes, between them, or span several.
+                let starts = (end as u64..query.range.end).step_by(3_000_000);
+                let holes = starts.map(|start| start..start + rand::random_range(1..2_500_000));
+                file.finish_hole_query(query, Some(holes.collect()));
+            }
             let expected = content.get(start..end.min(content.len())).unwrap_or_default();
             assert!(pieces.unwrap().concat() == expected, "wrong bytes in {start}..{end}");
         };

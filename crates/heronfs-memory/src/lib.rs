@@ -13,8 +13,8 @@ pub use buffer_pool::{BufferPool, PooledBuffer};
 pub use huge_page_buffer::HugePageBuffer;
 pub use limit::get_memory_limit;
 pub use page_cache::{
-    MappedFile, MappedPages, is_resident, load_pages, read_resident_bytes, start_write_back,
-    write_back,
+    MappedFile, MappedPages, is_resident, list_absent_pages, load_pages, read_resident_bytes,
+    start_write_back, write_back,
 };
 pub use pipe_writer::PipeWriter;
 pub use shared_memory::SharedMemory;

@@ -44,18 +44,40 @@ pub fn load_pages(file: &File, range: Range<u64>) -> Option<MappedPages> {
 /// Returns whether `ranges` of `file` can be read without the disk.
 /// Unlike a read with `RWF_NOWAIT`, this starts no read-ahead.
 pub fn is_resident(file: &File, ranges: &[Range<u64>]) -> bool {
-    let page_bytes = rustix::param::page_size();
     let length = ranges.iter().map(|range| range.end as usize).max().unwrap_or(0);
     let Ok(mapping) = map_file(MmapOptions::new().len(length), file) else { return false };
     ranges.iter().filter(|range| !range.is_empty()).all(|range| {
-        let start = range.start as usize / page_bytes * page_bytes;
-        let (address, length) =
-            (mapping.as_mut_ptr().wrapping_add(start), range.end as usize - start);
-        let mut pages = vec![0; length.div_ceil(page_bytes)];
-        // SAFETY: `range` is within `mapping`, and `pages` has one byte for each of its pages.
-        let result = unsafe { libc::mincore(address.cast(), length, pages.as_mut_ptr()) };
-        result == 0 && pages.iter().all(|page| page & 1 == 1)
+        let pages = read_residency(&mapping, range.start as usize..range.end as usize);
+        pages.is_ok_and(|pages| pages.iter().all(|page| page & 1 == 1))
     })
+}
+
+/// Returns the pages in `range` of `file` that the page cache lacks, in order. It starts no read.
+pub fn list_absent_pages(
+    file: &File,
+    range: Range<u64>,
+) -> io::Result<impl Iterator<Item = Range<u64>> + use<>> {
+    let page_bytes = rustix::param::page_size() as u64;
+    let start = range.start / page_bytes * page_bytes;
+    let length = (range.end - start) as usize;
+    let mapping = map_file(MmapOptions::new().offset(start).len(length), file)?;
+    let pages = read_residency(&mapping, 0..length)?.into_iter();
+    let pages = pages.zip((start..).step_by(page_bytes as usize));
+    Ok(pages.filter(|(page, _)| page & 1 == 0).map(move |(_, offset)| offset..offset + page_bytes))
+}
+
+/// Returns one byte for each page in `range` of `mapping`, whose lowest bit is set if it is resident.
+fn read_residency(mapping: &MmapRaw, range: Range<usize>) -> io::Result<Vec<u8>> {
+    assert!(range.end <= mapping.len(), "{range:?} exceeds the mapping");
+    let page_bytes = rustix::param::page_size();
+    let start = range.start / page_bytes * page_bytes;
+    let (address, length) = (mapping.as_mut_ptr().wrapping_add(start), range.end - start);
+    let mut pages = vec![0; length.div_ceil(page_bytes)];
+    // SAFETY: `range` is within `mapping`, and `pages` has one byte for each of its pages.
+    match unsafe { libc::mincore(address.cast(), length, pages.as_mut_ptr()) } {
+        0 => Ok(pages),
+        _ => Err(io::Error::last_os_error()),
+    }
 }
 
 /// Reads the resident prefix of the bytes at `offset`, and returns its length. It never waits for the disk.

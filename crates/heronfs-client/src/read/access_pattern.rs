@@ -6,7 +6,7 @@ use std::ops::Range;
 /// The number of interleaved sequential runs that a file follows.
 pub(super) const MAX_RUNS: usize = 4;
 /// The read-ahead is at least this many times the bytes that the run has read.
-const GROWTH_FACTOR: u64 = 4;
+pub(super) const GROWTH_FACTOR: u64 = 4;
 /// The factor is the run's length in these units if that is more. A fast link needs the holders of many
 /// chunks at once, and each round of growth costs the time of a disk read.
 const GROWTH_UNIT_BYTES: u64 = 1 << 20;
@@ -69,17 +69,17 @@ pub(super) struct AccessPattern {
 }
 
 impl AccessPattern {
-    /// Returns whether the last reads have had a constant stride.
-    pub fn is_strided(&self) -> bool {
-        self.stride.repeat_count > 0
+    /// Returns the index of the run that a read of `range` continues.
+    pub fn find_run(&self, range: &Range<u64>) -> Option<usize> {
+        let length = range.end.saturating_sub(range.start);
+        let max_gap = length.saturating_mul(MAX_GAP_FACTOR).min(MAX_GAP_BYTES);
+        self.runs.iter().position(|run| run.range.end.abs_diff(range.start) <= max_gap)
     }
 
     /// The first `ignored_count` reads of a run in the middle of the file start no read-ahead, unless
     /// an earlier run was longer.
     pub fn record_read(&mut self, range: Range<u64>, ignored_count: u64) -> Option<Prediction> {
-        let max_gap = (range.end - range.start).saturating_mul(MAX_GAP_FACTOR).min(MAX_GAP_BYTES);
-        let index = self.runs.iter().position(|run| run.range.end.abs_diff(range.start) <= max_gap);
-        match index.and_then(|index| self.runs.remove(index)) {
+        match self.find_run(&range).and_then(|index| self.runs.remove(index)) {
             Some(run) => self.continue_run(run, range.end, ignored_count),
             None if range.start == 0 && range.end >= MIN_STREAMING_READ_BYTES => {
                 self.runs.drain(..self.runs.len().saturating_sub(MAX_RUNS - 1));

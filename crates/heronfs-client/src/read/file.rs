@@ -163,6 +163,11 @@ impl File {
         Self { read_ahead: Arc::default(), ..self.clone() }
     }
 
+    /// Returns whether a read of `range` would continue a sequential run of this file's read-ahead.
+    pub fn continues_run(&self, range: &Range<u64>) -> bool {
+        self.read_ahead.lock().continues_run(&(range.start..range.end.min(self.entry().size)))
+    }
+
     /// Reads `range`, shortened to the end of the file, as one read: it finishes even if the
     /// version is replaced meanwhile, as long as the index retains it. If the file was opened by
     /// its path, a read that starts after the lease of a replaced version fails with [`Error::Stale`].
@@ -186,24 +191,15 @@ impl File {
 
     /// Like [`Self::read_at`], but returns the bytes in pieces of at most 64 KiB, without a copy.
     pub async fn read_pieces_at(&self, offset: u64, length: usize) -> Result<Vec<Bytes>> {
-        self.read_pieces(offset..offset.saturating_add(length as u64), None).await
+        self.read_pieces(offset..offset.saturating_add(length as u64), false).await
     }
 
-    /// Like [`Self::read_pieces_at`], for the kernel, whose page cache reads ahead itself and may have the
-    /// `cached_bytes` before `range`. A scan that reads only what it has evicted gets a read-ahead too.
-    pub async fn read_missing_pieces(
-        &self,
-        range: Range<u64>,
-        cached_bytes: u64,
-    ) -> Result<Vec<Bytes>> {
-        self.read_pieces(range, Some(cached_bytes)).await
+    /// Like [`Self::read_pieces_at`], for the kernel, whose page cache reads ahead itself.
+    pub async fn read_missing_pieces(&self, range: Range<u64>) -> Result<Vec<Bytes>> {
+        self.read_pieces(range, true).await
     }
 
-    async fn read_pieces(
-        &self,
-        range: Range<u64>,
-        cached_bytes: Option<u64>,
-    ) -> Result<Vec<Bytes>> {
+    async fn read_pieces(&self, range: Range<u64>, has_page_cache: bool) -> Result<Vec<Bytes>> {
         self.check_current().await?;
         let range = range.start..range.end.min(self.entry().size);
         if range.is_empty() {
@@ -217,7 +213,7 @@ impl File {
                     .collect());
             }
             let run_read =
-                self.read_ahead.lock().record_read(&self.version, range.clone(), cached_bytes);
+                self.read_ahead.lock().record_read(&self.version, range.clone(), has_page_cache);
             let pieces = run_read.as_ref().and_then(RunRead::get_pieces);
             if let Some(pieces) = pieces.or_else(|| self.version.get_cached_pieces(range.clone())) {
                 return Ok(pieces);

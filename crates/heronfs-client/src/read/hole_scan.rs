@@ -1,73 +1,97 @@
 //! Recognizes a sequential reader that takes most bytes from its own cache, as the kernel does for the
 //! mount after it has evicted scattered pages. Only the *holes* of that cache are read here, one at a time.
 //!
-//! A seek for each hole can take many times as long as the whole file takes on the link. Each hole therefore
-//! earns the bytes that the link carries during its seek, and pays for the gap before it. While that
-//! credit lasts, the holes are one run, and the credit is its read-ahead.
+//! A seek for each hole can take many times as long as the whole file takes on the link. So after a gap
+//! the caller lists its holes. If the gap has none, the reader has probably passed it, and a run fetches
+//! the later ones concurrently (`journal/mount-reads.md`).
 
 use std::ops::Range;
 
-use super::access_pattern::AccessPattern;
+use heronfs_exchange::MAX_READ_AHEAD_BLOCKS;
+use heronfs_proto::BLOCK_BYTES;
 
-/// A scan has had this many holes in ascending order.
-const MIN_HOLE_COUNT: u32 = 4;
-/// A hole earns this many seeks, because the read must beat the link although the estimate is noisy.
-const SEEKS_PER_HOLE: u64 = 2;
-/// The credit is at most that of this many holes, which bounds the bytes that a scan streams in vain.
-const MAX_CREDIT_HOLES: u64 = 8;
+use super::{File, SparseRanges};
+
 /// The kernel requests the holes of one of its reads concurrently, so they can arrive in any order.
 const MAX_OVERTAKEN_BYTES: u64 = 2 << 20;
+/// A query covers at most this much of its gap, and the longest read-ahead.
+const MAX_QUERIED_GAP_BYTES: u64 = 256 << 20;
+const MAX_QUERIED_AHEAD_BYTES: u64 = MAX_READ_AHEAD_BLOCKS * BLOCK_BYTES as u64;
+/// Each query that shows no scan doubles the number of gaps until the next one, up to this.
+const MAX_BACKOFF_COUNT: u32 = 1024;
 
-/// What a read is to a [`HoleScan`].
+/// A request for the holes of the caller's cache, which [`File::finish_hole_query`] must answer.
 #[derive(Debug, PartialEq, Eq)]
-pub(super) enum HoleRead {
-    /// It is no part of a scan, or continues the previous read.
-    Other,
-    /// It continues the scan from `start`, which permits a read-ahead of `ahead_bytes`.
-    Next { start: u64, ahead_bytes: u64 },
-    /// A later hole of the scan has arrived before it.
-    Overtaken,
+pub struct HoleQuery {
+    /// The part of the file whose holes are needed.
+    pub range: Range<u64>,
+    /// The bytes between two reads.
+    gap: Range<u64>,
 }
 
 #[derive(Default)]
 pub(super) struct HoleScan {
-    /// The end of the furthest read, and the number of holes since the credit last ran out.
+    /// The end of the latest read, or of one that has overtaken it.
     end: u64,
-    hole_count: u32,
-    credit_bytes: u64,
+    is_query_running: bool,
+    /// The gaps that get no query, and their number after the next query that shows no scan.
+    skipped_count: u32,
+    backoff_count: u32,
 }
 
 impl HoleScan {
-    /// Records a read of `range`, before which the caller may have `cached_bytes`. `pattern` has the
-    /// earlier reads. `get_seek_bytes` returns the bytes that the link carries while one hole is fetched.
-    pub fn record_read(
+    pub fn record_read(&mut self, range: &Range<u64>) {
+        let is_overtaken = (range.start..=range.start + MAX_OVERTAKEN_BYTES).contains(&self.end);
+        self.end = if is_overtaken { self.end.max(range.end) } else { range.end };
+    }
+
+    /// Precedes a read at `offset` that continues no run, in a file of `size`.
+    pub fn start_query(&mut self, offset: u64, cached_bytes: u64, size: u64) -> Option<HoleQuery> {
+        let gap = self.end..offset;
+        let is_gap_cached = !gap.is_empty() && offset - gap.start <= cached_bytes;
+        if !is_gap_cached || self.is_query_running || offset + MAX_OVERTAKEN_BYTES >= size {
+            return None;
+        }
+        if self.skipped_count > 0 {
+            self.skipped_count -= 1;
+            return None;
+        }
+        self.is_query_running = true;
+        let start = gap.start.max(offset.saturating_sub(MAX_QUERIED_GAP_BYTES));
+        Some(HoleQuery { range: start..size.min(offset + MAX_QUERIED_AHEAD_BYTES), gap })
+    }
+
+    /// Returns the bytes that the reader has passed since the start of the gap, if it is sequential.
+    pub fn finish_query(
         &mut self,
-        range: &Range<u64>,
-        cached_bytes: u64,
-        pattern: &AccessPattern,
-        get_seek_bytes: impl FnOnce() -> u64,
-    ) -> HoleRead {
-        if (range.start..=range.start + MAX_OVERTAKEN_BYTES).contains(&self.end) {
-            let is_overtaken = range.end <= self.end && self.hole_count >= MIN_HOLE_COUNT;
-            self.end = self.end.max(range.end);
-            return if is_overtaken { HoleRead::Overtaken } else { HoleRead::Other };
-        }
-        let start = std::mem::replace(&mut self.end, range.end);
-        // The records of a strided read are predicted exactly.
-        let is_cached = |&gap_bytes: &u64| gap_bytes <= cached_bytes && !pattern.is_strided();
-        let gap_bytes = range.start.checked_sub(start).filter(is_cached);
-        let credit_bytes = gap_bytes.and_then(|gap_bytes| {
-            let hole_bytes = get_seek_bytes() * SEEKS_PER_HOLE;
-            let credit_bytes = (self.credit_bytes + hole_bytes).checked_sub(gap_bytes)?;
-            // Holes that the stream has fetched ahead say nothing of a seek, but shorten its estimate.
-            Some(credit_bytes.min(self.credit_bytes.max(hole_bytes * MAX_CREDIT_HOLES)))
-        });
-        self.hole_count = credit_bytes.map_or(0, |_| self.hole_count.saturating_add(1));
-        self.credit_bytes = credit_bytes.unwrap_or(0);
-        match self.hole_count >= MIN_HOLE_COUNT {
-            true => HoleRead::Next { start, ahead_bytes: self.credit_bytes },
-            false => HoleRead::Other,
-        }
+        HoleQuery { range, gap }: &HoleQuery,
+        holes: Option<&SparseRanges>,
+    ) -> Option<Range<u64>> {
+        // The blocks at both ends of the gap can have pages of its two reads.
+        let block_length = BLOCK_BYTES as u64;
+        let margin = MAX_OVERTAKEN_BYTES.min((gap.end - gap.start) / 2).max(block_length);
+        let checked = range.start.next_multiple_of(block_length)..gap.end.saturating_sub(margin);
+        let is_scan = self.end > gap.end && holes.is_some_and(|it| it.count_bytes(checked) == 0);
+        self.is_query_running = false;
+        (self.skipped_count, self.backoff_count) = match is_scan {
+            true => (0, 0),
+            false => (self.backoff_count, (2 * self.backoff_count).clamp(1, MAX_BACKOFF_COUNT)),
+        };
+        is_scan.then_some(gap.start..self.end)
+    }
+}
+
+impl File {
+    /// Precedes [`Self::read_missing_pieces`] for `range`, before which the caller's cache may have
+    /// `cached_bytes`. Returns a query if that read may belong to a scan of a partly cached file.
+    pub fn start_hole_query(&self, range: &Range<u64>, cached_bytes: u64) -> Option<HoleQuery> {
+        self.read_ahead.lock().start_hole_query(range, cached_bytes, self.entry().size)
+    }
+
+    /// Answers `query` with the `holes` in its range, unless they are unknown. They may be incomplete
+    /// or outdated, because they only select what is fetched ahead.
+    pub fn finish_hole_query(&self, query: HoleQuery, holes: Option<SparseRanges>) {
+        self.read_ahead.lock().finish_hole_query(self.pinned_version(), &query, holes);
     }
 }
 
@@ -77,48 +101,35 @@ mod tests {
 
     const MIB: u64 = 1 << 20;
 
-    /// Reads one page at each of `offsets`, in MiB, with seeks of 4 MiB.
-    fn replay_holes(offsets: &[u64], is_cached: bool) -> Vec<HoleRead> {
-        let (mut scan, mut pattern) = (HoleScan::default(), AccessPattern::default());
-        let read_page = |offset: &u64| {
-            let range = offset * MIB..offset * MIB + 4096;
-            let cached_bytes = range.start * u64::from(is_cached);
-            let read = scan.record_read(&range, cached_bytes, &pattern, || 4 * MIB);
-            match read {
-                HoleRead::Other => pattern.record_read(range, 0),
-                HoleRead::Next { start, .. } => pattern.record_read(start..range.end, 0),
-                HoleRead::Overtaken => None,
-            };
-            read
+    /// Reads one page at each of `offsets`, in MiB, of a file that has a hole at every multiple of 4 MiB.
+    /// Returns the result of each query.
+    fn replay_reads(offsets: impl IntoIterator<Item = u64>, is_cached: bool) -> Vec<bool> {
+        let mut scan = HoleScan::default();
+        let build_page = |offset| offset * MIB..offset * MIB + 4096;
+        let read_page = |offset| {
+            let range = build_page(offset);
+            let query = scan.start_query(range.start, range.start * u64::from(is_cached), 1 << 30);
+            scan.record_read(&range);
+            let holes = (4..1024).step_by(4).map(build_page);
+            let holes =
+                holes.filter(|it| query.as_ref().is_some_and(|q| q.range.start <= it.start));
+            let holes = SparseRanges::from_iter(holes);
+            Some(scan.finish_query(&query?, Some(&holes)).is_some())
         };
-        offsets.iter().map(read_page).collect()
-    }
-
-    fn count_streamed_holes(offsets: &[u64], is_cached: bool) -> usize {
-        replay_holes(offsets, is_cached).iter().filter(|it| **it != HoleRead::Other).count()
+        offsets.into_iter().filter_map(read_page).collect()
     }
 
     #[test]
-    fn only_irregular_ascending_holes_that_are_close_continue_a_scan() {
-        assert_eq!(count_streamed_holes(&[1, 4, 5, 7, 20, 21], true), 3);
-        assert_eq!(count_streamed_holes(&[1, 4, 5, 7, 20, 21], false), 0);
-        assert_eq!(count_streamed_holes(&[1, 4, 5, 2, 3, 6], true), 0);
-        assert_eq!(count_streamed_holes(&[2, 4, 6, 8, 10, 12], true), 0);
-        assert_eq!(count_streamed_holes(&[9, 20, 26, 40, 47, 60], true), 0);
+    fn only_a_read_of_the_next_hole_is_a_scan() {
+        assert_eq!(replay_reads([4], true), [true]);
+        assert_eq!(replay_reads([400, 404], true), [false, true]);
+        assert_eq!(replay_reads([400, 200, 208], true), [false, false]);
+        assert_eq!(replay_reads([4, 8], false), [false; 0]);
     }
 
     #[test]
-    fn swapped_holes_and_one_long_gap_do_not_end_a_scan() {
-        let reads = replay_holes(&[1, 3, 2, 5, 7, 9, 8, 11, 45, 46, 200, 201], true);
-        assert_eq!(reads[6], HoleRead::Overtaken);
-        let is_next = |read: &HoleRead| matches!(read, HoleRead::Next { .. });
-        let indexes = Vec::from_iter((0..reads.len()).filter(|&index| is_next(&reads[index])));
-        assert_eq!(indexes, [4, 5, 7, 8, 9]);
-    }
-
-    #[test]
-    fn read_ahead_of_a_scan_is_bounded_by_the_cost_of_a_few_seeks() {
-        let reads = replay_holes(&Vec::from_iter((1..100).filter(|&offset| offset != 3)), true);
-        assert_eq!(reads[97], HoleRead::Next { start: 98 * MIB + 4096, ahead_bytes: 64 * MIB });
+    fn random_reads_make_few_queries() {
+        let offsets = (0..2000).map(|index| [40, 800][index % 2]);
+        assert_eq!(replay_reads(offsets, true), [false; 11]);
     }
 }

@@ -11,8 +11,8 @@ mod read_ahead;
 mod run_stream;
 mod scan;
 mod siblings;
+mod sparse_ranges;
 mod stream;
-mod stream_rate;
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::ops::Range;
@@ -28,9 +28,11 @@ use heronfs_proto::{BootTime, FeatureLevel};
 
 pub use self::cache::PrivateCache;
 pub use self::file::File;
+pub use self::hole_scan::HoleQuery;
 use self::read_ahead::Prefetch;
 pub use self::run_stream::preload::Preload;
 pub(crate) use self::siblings::SiblingPrefetches;
+pub use self::sparse_ranges::SparseRanges;
 pub use self::stream::{ReadStream, has_same_content};
 use crate::error::expect_reply;
 use crate::{Client, ClientConfig, Result, Sharing};

@@ -37,15 +37,13 @@ impl StreamProfile {
         (self.started_at, self.open_time) = (requested_at, BootTime::now() - requested_at);
     }
 
-    /// Records that the consumer has waited since `started_at`, and got `byte_count` bytes. If those
-    /// are the first, it returns the total wait for them.
-    pub fn record_wait(&mut self, started_at: BootTime, byte_count: u64) -> Option<Duration> {
+    /// Records that the consumer has waited since `started_at`, and got `byte_count` bytes.
+    pub fn record_wait(&mut self, started_at: BootTime, byte_count: u64) {
         let (now, is_first) = (BootTime::now(), self.byte_count == 0 && byte_count > 0);
         self.first_byte_at = self.first_byte_at.or(is_first.then_some(now));
         self.wait_time += now - started_at;
         self.max_wait_time = self.max_wait_time.max(now - started_at);
         self.byte_count += byte_count;
-        is_first.then_some(self.wait_time)
     }
 }
 

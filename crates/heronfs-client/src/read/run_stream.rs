@@ -2,6 +2,8 @@
 //!
 //! A task keeps a little more than the reads have asked for, so that they need neither a thread switch nor
 //! the lock of the scheduler. The rest of the read-ahead stays in the exchange, or in the host's cache.
+//!
+//! A *sparse* run fetches only the holes of its caller's cache. Its window and its buffer count only those.
 
 pub(super) mod preload;
 
@@ -12,7 +14,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use heronfs_proto::{BLOCK_BYTES, BootTime};
+use heronfs_proto::BLOCK_BYTES;
 use tokio::sync::watch;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
@@ -21,7 +23,8 @@ use self::preload::{PRELOAD_BUFFER_BYTES, PreloadState};
 use super::ReadStream;
 use super::access_pattern::MAX_GAP_BYTES;
 use super::file::PinnedVersion;
-use super::stream_rate::{MAX_RATE, STREAM_RATE};
+use super::scan::MAX_RATE;
+use super::sparse_ranges::SparseRanges;
 use crate::{Error, Result};
 
 /// A run keeps at most this much beyond its reads, and the open streams of a process share a total.
@@ -74,7 +77,7 @@ pub(super) struct Window {
     pub max_speculative_end: u64,
 }
 
-/// Consecutive bytes of the file.
+/// The bytes of the run in `range`.
 #[derive(Default)]
 struct Buffer {
     range: Range<u64>,
@@ -83,6 +86,7 @@ struct Buffer {
 }
 
 impl Buffer {
+    /// `range` must be within one range of the run.
     fn get_pieces(&self, range: &Range<u64>) -> Option<Vec<Bytes>> {
         if range.start < self.range.start || range.end > self.range.end {
             return None;
@@ -97,16 +101,19 @@ impl Buffer {
     }
 
     fn remove_pieces_before(&mut self, offset: u64) {
-        while let Some((_, piece)) =
+        while let Some((start, piece)) =
             self.pieces.pop_front_if(|(start, piece)| *start + piece.len() as u64 <= offset)
         {
-            self.range.start += piece.len() as u64;
+            self.range.start = start + piece.len() as u64;
         }
     }
 }
 
 #[derive(Default)]
 struct State {
+    /// The whole file, unless the run is sparse. The stream delivers them in order, so they never change.
+    ranges: SparseRanges,
+    is_sparse: bool,
     buffer: Buffer,
     /// Without it the next read opens the stream at its own offset.
     is_open: bool,
@@ -126,6 +133,30 @@ struct State {
 }
 
 impl State {
+    fn new(size: u64) -> Self {
+        let ranges = SparseRanges::from_iter(std::iter::once(0..size)).select_ranges(0..size);
+        Self { ranges, ..Self::default() }
+    }
+
+    fn open_stream(&mut self, offset: u64) {
+        self.buffer = Buffer { range: offset..offset, ..Buffer::default() };
+        (self.is_open, self.opened_offset, self.read_end) = (true, offset, offset);
+    }
+
+    fn get_pieces(&self, range: &Range<u64>) -> Option<Vec<Bytes>> {
+        self.ranges.contains_range(range).then(|| self.buffer.get_pieces(range))?
+    }
+
+    /// Returns where the buffer would end without its gaps after the furthest read.
+    fn get_position(&self) -> u64 {
+        let end = self.buffer.range.end;
+        end.min(self.read_end) + self.ranges.count_bytes(self.read_end..end)
+    }
+
+    fn has_all_bytes(&self) -> bool {
+        self.buffer.range.end >= self.ranges.get_end()
+    }
+
     fn get_window_end(&self) -> u64 {
         self.window.end.max(if self.has_paused { 0 } else { self.window.speculative_end })
     }
@@ -148,29 +179,46 @@ impl State {
         if is_speculative { IDLE_SPECULATION_TIMEOUT } else { IDLE_STREAM_TIMEOUT }
     }
 
-    fn skip_to_read(&mut self, range: &Range<u64>) -> Option<u64> {
-        let gap_bytes = range.start.checked_sub(self.read_end)?;
-        if range.start <= self.preload.end {
-            return Some(self.read_end);
+    /// Returns the number of bytes that a read of `range` adds to the skipped ones, if it may skip to there.
+    fn count_skipped_bytes(&self, range: &Range<u64>) -> Option<u64> {
+        if range.start < self.read_end || !self.ranges.contains_range(range) {
+            return None;
         }
+        let gap_bytes = self.ranges.count_bytes(self.read_end..range.start);
+        if range.start <= self.preload.end {
+            return Some(0);
+        }
+        // The ranges of a sparse run include cached pages.
         let is_permitted = self.is_open
-            && range.end - range.start >= MIN_SKIPPING_READ_BYTES
+            && (self.is_sparse || range.end - range.start >= MIN_SKIPPING_READ_BYTES)
             && self.skipped_bytes + gap_bytes <= MAX_SKIPPED_BYTES;
-        is_permitted.then(|| {
-            self.skipped_bytes += gap_bytes;
-            self.read_end
-        })
+        is_permitted.then_some(if self.is_sparse { 0 } else { gap_bytes })
+    }
+
+    fn skip_to_read(&mut self, range: &Range<u64>) -> Option<u64> {
+        self.skipped_bytes += self.count_skipped_bytes(range)?;
+        Some(self.read_end)
+    }
+
+    fn is_near(&self, range: &Range<u64>) -> bool {
+        let start = match self.is_open {
+            true => self.buffer.range.start,
+            false => self.read_end.saturating_sub(MAX_GAP_BYTES),
+        };
+        (start..=self.read_end + MAX_GAP_BYTES).contains(&range.start)
+            && self.ranges.contains_range(range)
     }
 
     fn is_overtaken(&self, range: &Range<u64>) -> bool {
         self.is_open
             && self.expects_overtaken_reads()
+            && self.ranges.contains_range(range)
             && range.end <= self.read_end
             && range.start + MAX_OVERTAKEN_BYTES >= self.read_end
     }
 
     fn expects_overtaken_reads(&self) -> bool {
-        self.skipped_bytes > 0 || self.preload.is_reader_fast
+        self.skipped_bytes > 0 || self.is_sparse || self.preload.is_reader_fast
     }
 
     fn record_read(&mut self, range: &Range<u64>) {
@@ -182,7 +230,8 @@ impl State {
     }
 
     fn needs_bytes(&self) -> bool {
-        self.buffer.range.end < self.get_window_end().min(self.read_end + self.get_buffer_limit())
+        let end = self.get_window_end().min(self.read_end + self.get_buffer_limit());
+        !self.has_all_bytes() && self.get_position() < end
     }
 
     /// Frees the bytes well before `offset` and before each unfinished read.
@@ -199,8 +248,9 @@ impl State {
     /// A scan that skips cached bytes can be far ahead of the stream, and does not need those.
     fn append_batch(&mut self, batch: Vec<Bytes>) {
         for piece in batch {
-            let start = self.buffer.range.end;
-            self.buffer.range.end += piece.len() as u64;
+            let start = self.ranges.find_next_offset(self.buffer.range.end);
+            let start = start.expect("the stream has only the ranges of the run");
+            self.buffer.range.end = start + piece.len() as u64;
             self.buffer.pieces.push_back((start, piece));
         }
         self.remove_passed_pieces(self.read_end.saturating_sub(self.get_buffer_limit()));
@@ -210,26 +260,47 @@ impl State {
 /// Dropping it, and its last [`RunRead`], stops the fetch.
 pub(super) struct RunStream {
     state: watch::Sender<State>,
-    /// Of the file.
-    size: u64,
     _task: AbortOnDropHandle<()>,
 }
 
 impl RunStream {
     pub fn start(version: &Arc<PinnedVersion>) -> Arc<Self> {
-        let state = watch::Sender::default();
-        let task = tokio::spawn(run_streams(version.clone(), state.clone()));
-        Arc::new(Self { state, size: version.entry.size, _task: AbortOnDropHandle::new(task) })
+        Self::from_state(version, State::new(version.entry.size))
     }
 
-    /// Returns whether the bytes at `offset` are buffered, or follow the furthest read closely.
-    pub fn is_near(&self, offset: u64) -> bool {
+    /// Starts to fetch `holes`, which are in the file, for a reader that has reached `offset`.
+    pub fn start_sparse(
+        version: &Arc<PinnedVersion>,
+        holes: SparseRanges,
+        offset: u64,
+        window: Window,
+    ) -> Arc<Self> {
+        let mut state = State { ranges: holes, is_sparse: true, window, ..State::default() };
+        state.open_stream(offset);
+        Self::from_state(version, state)
+    }
+
+    fn from_state(version: &Arc<PinnedVersion>, state: State) -> Arc<Self> {
+        let state = watch::Sender::new(state);
+        let task = tokio::spawn(run_streams(version.clone(), state.clone()));
+        Arc::new(Self { state, _task: AbortOnDropHandle::new(task) })
+    }
+
+    pub fn get_read_end(&self) -> u64 {
+        self.state.borrow().read_end
+    }
+
+    /// Returns whether the start of `range` is buffered, or follows the furthest read closely.
+    pub fn is_near(&self, range: &Range<u64>) -> bool {
+        self.state.borrow().is_near(range)
+    }
+
+    /// Returns whether a read of `range` would belong to this run.
+    pub fn expects_read(&self, range: &Range<u64>) -> bool {
         let state = self.state.borrow();
-        let start = match state.is_open {
-            true => state.buffer.range.start,
-            false => state.read_end.saturating_sub(MAX_GAP_BYTES),
-        };
-        (start..=state.read_end + MAX_GAP_BYTES).contains(&offset)
+        state.is_near(range)
+            || state.is_overtaken(range)
+            || state.count_skipped_bytes(range).is_some()
     }
 
     /// Returns the offset at which the read of `range` counts as starting, if it may skip to there.
@@ -248,14 +319,13 @@ impl RunStream {
     }
 
     /// Starts the read of `range`, and extends the read-ahead to `window`. The stream is new, or
-    /// [near](Self::is_near) `range`.
+    /// [expects](Self::expects_read) it.
     pub fn start_read(self: &Arc<Self>, range: Range<u64>, window: Window) -> RunRead {
         let mut failure_count = 0;
         self.state.send_if_modified(|state| {
-            let was_open = std::mem::replace(&mut state.is_open, true);
+            let was_open = state.is_open;
             if !was_open {
-                state.buffer = Buffer { range: range.start..range.start, ..Buffer::default() };
-                (state.opened_offset, state.read_end) = (range.start, range.end);
+                state.open_stream(range.start);
             }
             let old_ahead_bytes = state.get_window_end().saturating_sub(range.end);
             state.record_read(&range);
@@ -270,7 +340,7 @@ impl RunStream {
             // The task is woken for a whole batch, unless the read waits for it.
             let limit = state.get_buffer_limit();
             let is_low =
-                state.buffer.range.end + limit.min(MAX_BUFFERED_BYTES) / 2 < state.read_end + limit;
+                state.get_position() + limit.min(MAX_BUFFERED_BYTES) / 2 < state.read_end + limit;
             !was_open || is_grown || (is_low && state.needs_bytes())
         });
         RunRead { run: self.clone(), range, failure_count }
@@ -287,14 +357,17 @@ pub(super) struct RunRead {
 impl RunRead {
     /// Returns the bytes if they have arrived.
     pub fn get_pieces(&self) -> Option<Vec<Bytes>> {
-        self.run.state.borrow().buffer.get_pieces(&self.range)
+        self.run.state.borrow().get_pieces(&self.range)
     }
 
     /// Returns `None` if the run is short, or the stream has passed the bytes.
     pub async fn wait_for_pieces(&self) -> Result<Option<Vec<Bytes>>> {
         let mut states = self.run.state.subscribe();
-        let opened_offset = states.borrow().opened_offset;
-        if opened_offset > MAX_GAP_BYTES && self.range.end < opened_offset + MIN_AWAITED_RUN_BYTES {
+        let State { opened_offset, is_sparse, .. } = *states.borrow();
+        if !is_sparse
+            && opened_offset > MAX_GAP_BYTES
+            && self.range.end < opened_offset + MIN_AWAITED_RUN_BYTES
+        {
             return Ok(None);
         }
         let has_failed = |state: &State| state.failure.0 != self.failure_count;
@@ -302,7 +375,7 @@ impl RunRead {
         let state = states.wait_for(has_ended).await.expect("`run` has a sender");
         match state.failure.1.clone().filter(|_| has_failed(&state)) {
             Some(error) => Err(error),
-            None => Ok(state.buffer.get_pieces(&self.range)),
+            None => Ok(state.get_pieces(&self.range)),
         }
     }
 }
@@ -332,20 +405,21 @@ async fn run_streams(version: Arc<PinnedVersion>, state: watch::Sender<State>) {
 
 /// Returns once the reader is idle, with the stream closed.
 async fn fill_buffer(version: &Arc<PinnedVersion>, state: &watch::Sender<State>) -> Result<()> {
-    let (_count_guard, size) = (StreamCountGuard::new(), version.entry.size);
-    let mut changes = state.subscribe();
-    let range = changes.borrow().buffer.range.end..size;
-    let mut stream = ReadStream::new(version.clone(), [range], None);
+    let (_count_guard, mut changes) = (StreamCountGuard::new(), state.subscribe());
+    let ranges = {
+        let state = changes.borrow();
+        Vec::from_iter(state.ranges.iter_parts(state.buffer.range.end..u64::MAX))
+    };
+    let mut stream = ReadStream::new(version.clone(), ranges, None);
     loop {
         let (position, window_end, read_end, needs_bytes) = {
             let state = changes.borrow_and_update();
-            (state.buffer.range.end, state.get_window_end(), state.read_end, state.needs_bytes())
+            (state.get_position(), state.get_window_end(), state.read_end, state.needs_bytes())
         };
         let block_length = BLOCK_BYTES as u64;
         let block_count = window_end.div_ceil(block_length).saturating_sub(position / block_length);
         stream.limit_read_ahead(block_count);
-        if needs_bytes && position < size {
-            let started_at = BootTime::now();
+        if needs_bytes {
             let Window { speculative_end, max_speculative_end, .. } = state.borrow().window;
             // A new wait restarts the stream's timeout, so the number of intervals is bounded.
             let batch = match speculative_end < max_speculative_end {
@@ -357,8 +431,6 @@ async fn fill_buffer(version: &Arc<PinnedVersion>, state: &watch::Sender<State>)
                 continue;
             };
             state.send_modify(|state| state.append_batch(batch));
-            let byte_count = state.borrow().buffer.range.end - position;
-            STREAM_RATE.lock().record_batch(byte_count, BootTime::now() - started_at);
             continue;
         }
         stream.start_fetching().await?;
@@ -411,7 +483,7 @@ mod tests {
     #[test]
     fn swapped_reads_stay_in_their_run_and_strided_ones_leave_it() {
         let count_reads_in_run = |indexes: &mut dyn Iterator<Item = u64>| {
-            let mut state = State { is_open: true, ..State::default() };
+            let mut state = State { is_open: true, ..State::new(1 << 30) };
             let is_in_run = |index: &u64| {
                 let range = index << 20..(index + 1) << 20;
                 let is_in_run = state.is_overtaken(&range) || state.skip_to_read(&range).is_some();
@@ -432,11 +504,29 @@ mod tests {
     fn buffer_keeps_no_gap_that_a_waiting_read_has_skipped() {
         let range = 50 << 20..(50 << 20) + 4096;
         let mut state =
-            State { read_end: range.end, pending_starts: vec![range.start], ..State::default() };
+            State { read_end: range.end, pending_starts: vec![range.start], ..State::new(1 << 30) };
         for value in 0..52 {
             state.append_batch(vec![vec![value; 1 << 20].into()]);
             assert!(state.buffer.pieces.len() <= 5, "{:?} is buffered", state.buffer.range);
         }
         assert_eq!(state.buffer.get_pieces(&range).unwrap().concat(), [50; 4096]);
+    }
+
+    #[test]
+    fn sparse_run_serves_and_counts_only_its_holes() {
+        let build_block = |index: u64| index << 22..(index << 22) + BLOCK_BYTES as u64;
+        let ranges = SparseRanges::from_iter((1..200).map(build_block));
+        let window = Window { end: 1 << 30, ..Window::default() };
+        let mut state = State { ranges, is_sparse: true, window, ..State::default() };
+        state.open_stream(0);
+        state.append_batch(Vec::from_iter((1..4).map(|value| vec![value; BLOCK_BYTES].into())));
+        assert_eq!(state.get_position(), 3 * BLOCK_BYTES as u64);
+        assert_eq!(state.get_pieces(&build_block(2)).unwrap().concat(), [2; BLOCK_BYTES]);
+        let Range { start, end } = build_block(2);
+        for range in [start - 1..end, start..end + 1, end..end + 1, start..build_block(3).end] {
+            assert_eq!((state.get_pieces(&range), state.skip_to_read(&range)), (None, None));
+        }
+        let starts = [2, 60, 70].map(|index| state.skip_to_read(&build_block(index)));
+        assert_eq!(starts, [Some(0), Some(0), None]);
     }
 }

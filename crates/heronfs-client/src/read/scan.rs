@@ -10,8 +10,9 @@ use heronfs_proto::BootTime;
 
 use super::access_pattern::MAX_GAP_BYTES;
 use super::run_stream::Window;
-use super::stream_rate::MAX_RATE;
 
+/// 10 Gbit/s. A speculative read-ahead grows at this rate.
+pub(super) const MAX_RATE: u64 = 1_250_000_000;
 /// The read of a header does not reach this, with a buffer of `st_blksize` and the kernel's own read-ahead.
 const MIN_SCAN_BYTES: u64 = 640 << 10;
 /// A scan that stops before this length, and before the end, has read a prefix.

@@ -16,7 +16,6 @@ use super::File;
 use super::extent_producer::ExtentProducer;
 use super::file::PinnedVersion;
 use super::profile::StreamProfile;
-use super::stream_rate::STREAM_RATE;
 use crate::{Error, Result};
 
 /// A wait is counted in these steps, so that a pause of the process does not count as one.
@@ -129,9 +128,7 @@ impl ReadStream {
             }
             let client = &self.producer.version.client;
             let byte_count = self.ready.iter().map(|bytes| bytes.len() as u64).sum();
-            if let Some(wait_time) = self.profile.record_wait(wait_started_at, byte_count) {
-                STREAM_RATE.lock().record_seek(wait_time);
-            }
+            self.profile.record_wait(wait_started_at, byte_count);
             client
                 .progress()
                 .add_downloaded_bytes(byte_count, client.exchange().count_busy_sources());

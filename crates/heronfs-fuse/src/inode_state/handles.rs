@@ -46,6 +46,8 @@ pub(crate) struct Handle {
     observed_version: Option<ObservedVersion>,
     /// The version's file with a read-ahead of its own.
     pub(super) reader: Option<File>,
+    /// The file of its last read: `reader`, or that of a handle whose run it has joined.
+    pub(super) last_reader: Option<File>,
     /// The range and the time of its last read that has failed with `EIO`.
     pub(super) failed_read: Option<(Range<u64>, BootTime)>,
 }
@@ -132,6 +134,7 @@ impl Handle {
             error,
             observed_version,
             reader,
+            last_reader: None,
             failed_read,
         }
     }

@@ -67,6 +67,8 @@ pub(crate) struct InodeState {
     implicit_commit_id: Option<OpenFileId>,
     times: Times,
     handles: BTreeMap<u64, Handle>,
+    /// The handles that have last asked for pages, the latest first. Some can be closed.
+    recent_reader_ids: Vec<u64>,
     readership: Readership,
     writers: Writers,
     append_call: AppendCall,
@@ -161,6 +163,7 @@ impl InodeState {
             draft: None,
             implicit_commit_id: None,
             handles: BTreeMap::new(),
+            recent_reader_ids: Vec::new(),
             readership: Readership::None,
             writers: Writers::default(),
             append_call: AppendCall::default(),

@@ -36,6 +36,8 @@ const MIN_LEASE_DURATION: Duration = Duration::from_millis(500);
 const ATTRIBUTE_TIMEOUT: Duration = Duration::from_millis(50);
 /// After a failed read-ahead, the kernel asks for its first page again within this time.
 const REPEAT_DELAY: Duration = Duration::from_secs(1);
+/// A read can join the runs of this many handles.
+const MAX_RECENT_READER_COUNT: usize = 16;
 const SQLITE_HEADER: &[u8] = b"SQLite format 3\0";
 
 /// What the kernel may have of an inode in its page cache.
@@ -124,12 +126,34 @@ impl InodeState {
         })
     }
 
-    /// Returns `file` with the read-ahead of `handle_id`. `None` discards that.
-    pub(crate) fn select_reader(&mut self, handle_id: u64, file: Option<&File>) -> Option<File> {
-        let reader = &mut self.handles.get_mut(&handle_id)?.reader;
-        reader.take_if(|it| file.is_none_or(|file| it.entry().version != file.entry().version));
-        let file = file?;
-        Some(reader.get_or_insert_with(|| file.duplicate()).clone())
+    /// Returns `file` with the read-ahead for a read of `range` by `handle_id`. Handles that scan together
+    /// take turns to miss their shared pages, so a read that continues the run of another handle joins it.
+    pub(crate) fn select_reader(
+        &mut self,
+        handle_id: u64,
+        file: &File,
+        range: &Range<u64>,
+    ) -> Option<File> {
+        let has_version = |reader: &File| reader.entry().version == file.entry().version;
+        let recent_handles = self.recent_reader_ids.iter().filter_map(|id| self.handles.get(id));
+        let continued = (recent_handles.filter_map(|handle| handle.last_reader.as_ref()))
+            .find(|reader| has_version(reader) && reader.continues_run(range))
+            .cloned();
+        let handle = self.handles.get_mut(&handle_id)?;
+        handle.reader.take_if(|reader| !has_version(reader));
+        let reader = continued
+            .unwrap_or_else(|| handle.reader.get_or_insert_with(|| file.duplicate()).clone());
+        handle.last_reader = Some(reader.clone());
+        self.recent_reader_ids.retain(|&id| id != handle_id);
+        self.recent_reader_ids.truncate(MAX_RECENT_READER_COUNT - 1);
+        self.recent_reader_ids.insert(0, handle_id);
+        Some(reader)
+    }
+
+    /// Follows a read by `handle_id` whose reader, which can be that of another handle, was stale.
+    pub(crate) fn discard_readers(&mut self, handle_id: u64) {
+        self.recent_reader_ids.clear();
+        self.handles.entry(handle_id).and_modify(|it| (it.reader, it.last_reader) = (None, None));
     }
 
     /// Precedes a read of the draft, under its lock. Returns the part of `range` that is within it.

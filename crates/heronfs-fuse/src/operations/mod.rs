@@ -9,6 +9,7 @@ mod directory;
 mod exited_processes;
 mod failed_drafts;
 mod hidden_drafts;
+mod holes;
 mod kernel_probe;
 mod locks;
 mod lookup;
@@ -86,6 +87,8 @@ pub(crate) struct FileSystem {
     pub interrupted_targets: RunningOperations<ChangeTarget>,
     /// By handle ID, until their replies.
     pub page_reads: RunningOperations<u64>,
+    /// By inode number, while the watchdog can have a mapping.
+    hole_queries: RunningOperations<u64>,
     locks: OuterMutex<locks::MountLocks>,
     sync_errors: Mutex<SyncErrors>,
     inodes: OuterMutex<InodeTable>,
@@ -145,6 +148,7 @@ impl FileSystem {
             interrupted_changes: RunningOperations::default(),
             interrupted_targets: RunningOperations::default(),
             page_reads: RunningOperations::default(),
+            hole_queries: RunningOperations::default(),
             locks: OuterMutex::default(),
             sync_errors: Mutex::default(),
             processes: ProcessTable::new(),

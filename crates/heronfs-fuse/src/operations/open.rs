@@ -194,6 +194,10 @@ impl FileSystem {
             locked.lock_state().open_handle(handle_id, handle, opener, has_record_locks);
         kernel_lock.into_iter().for_each(KernelInodeLock::finish_truncation);
         self.lock_inodes().record_open(inode, !flags.contains(OFlags::WRONLY), is_writing(flags));
+        drop(locked);
+        if flags.contains(OFlags::RDWR) {
+            self.hole_queries.wait_for_operations(&inode.number).await;
+        }
         let descriptor = Descriptor { inode_number: inode.number, handle_id };
         Ok(OpenedFile { descriptor, flags: reply_flags })
     }

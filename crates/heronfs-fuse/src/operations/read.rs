@@ -141,11 +141,12 @@ impl FileSystem {
         file: &File,
         range: &Range<u64>,
     ) -> Result<Option<Vec<Bytes>>> {
-        let reader = inode.lock_state().select_reader(handle_id, Some(file)).ok_or(Errno::EBADF)?;
-        let served_bytes = inode.lock_state().kernel_cache().count_served_bytes_before(range.start);
-        match reader.read_missing_pieces(range.clone(), served_bytes).await {
+        let reader =
+            inode.lock_state().select_reader(handle_id, file, range).ok_or(Errno::EBADF)?;
+        self.start_hole_query(inode, handle_id, &reader, range);
+        match reader.read_missing_pieces(range.clone()).await {
             Err(Error::Stale { .. }) => {
-                inode.lock_state().select_reader(handle_id, None);
+                inode.lock_state().discard_readers(handle_id);
                 Ok(None)
             }
             Err(error) => Err(translate_error(error)),

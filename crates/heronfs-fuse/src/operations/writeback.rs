@@ -60,6 +60,8 @@ pub(super) enum Purpose {
     /// Until its truncation arrives.
     Lock(oneshot::Sender<KernelInodeLock>),
     Preload(Arc<PagePreload>),
+    /// None. It maps the file, which for a direct descriptor would drop every page.
+    Mapping,
 }
 
 /// The kernel's lock of an inode, which the watchdog holds in an `ftruncate` until this is dropped.
@@ -185,8 +187,8 @@ impl FileSystem {
         lock_sender: Option<oneshot::Sender<KernelInodeLock>>,
         build_task: impl Fn(OsString) -> Task,
     ) -> bool {
-        self.run_with_purpose(inode, lock_sender.map_or(Purpose::Other, Purpose::Lock), build_task)
-            .await
+        let purpose = lock_sender.map_or(Purpose::Other, Purpose::Lock);
+        self.run_with_purpose(inode, purpose, build_task).await.is_some()
     }
 
     /// Returns the preload for which the watchdog has opened `handle_id`.
@@ -197,30 +199,31 @@ impl FileSystem {
         }
     }
 
+    /// Like [`Self::run_on_file`], but returns the output of a task that has succeeded.
     pub(super) async fn run_with_purpose(
         &self,
         inode: &Arc<Inode>,
         purpose: Purpose,
         build_task: impl Fn(OsString) -> Task,
-    ) -> bool {
+    ) -> Option<Vec<u8>> {
         // Ordinary handle IDs count from 1.
         let (id, (_release, release)) = (rand::random::<u64>() | 1 << 63, oneshot::channel());
         let writeback = Writeback { inode: inode.clone(), thread_id: None, _release, purpose };
         self.writebacks.lock().running.insert(id, writeback);
         let name = id.to_string();
-        let is_success = {
+        let output = {
             let build_path = |mount_point: &Path| mount_point.join(&*DIRECTORY_NAME).join(&name);
-            let mut task = pin!(self.run_at_mount_point(|it| build_task(build_path(it).into())));
+            let mut task = pin!(self.query_at_mount_point(|it| build_task(build_path(it).into())));
             let started_at = Instant::now();
             loop {
                 match tokio::time::timeout(EVICTION_POLL_INTERVAL, &mut task).await {
-                    Ok(is_success) => break is_success,
-                    Err(_) if self.cancel_blocked_writeback(id, started_at) => break false,
+                    Ok(output) => break output,
+                    Err(_) if self.cancel_blocked_writeback(id, started_at) => break None,
                     Err(_) => {}
                 }
             }
         };
-        if is_success {
+        if output.is_some() {
             // Before Linux 6.16, `sync_file_range` returns once the requests are queued.
             let _ = tokio::time::timeout(self.client.timeout(), release).await;
         }
@@ -228,7 +231,7 @@ impl FileSystem {
         // The name would keep the inode, and the spool of an unlinked file.
         let task = Task::DropName { parent: DIRECTORY_INODE, name };
         self.watchdog.start_task(task);
-        is_success
+        output
     }
 
     /// Removes the name `id` if the watchdog cannot reach it. Once it has, the task must end by itself,
@@ -245,19 +248,23 @@ impl FileSystem {
 
     /// Runs the task that `build_task` makes of the mount point, which a rename of its parent can move.
     pub(super) async fn run_at_mount_point(&self, build_task: impl Fn(&Path) -> Task) -> bool {
+        self.query_at_mount_point(build_task).await.is_some()
+    }
+
+    async fn query_at_mount_point(&self, build_task: impl Fn(&Path) -> Task) -> Option<Vec<u8>> {
         let mut previous = None;
         while let Some(mount_point) =
             self.find_mount_point().filter(|it| Some(it) != previous.as_ref())
         {
             let task = build_task(&mount_point);
             let is_repeatable = task.is_repeatable();
-            let is_success = self.watchdog.run_task(task).await;
-            if is_success || !is_repeatable {
-                return is_success;
+            let output = self.watchdog.run_query(task).await;
+            if output.is_some() || !is_repeatable {
+                return output;
             }
             previous = Some(mount_point);
         }
-        false
+        None
     }
 
     /// Makes the kernel cache the name of the hidden directory.
@@ -315,10 +322,10 @@ impl FileSystem {
     /// Answers the `open` of `inode_number` by `thread_id` if it belongs to a writeback.
     pub(crate) fn open_writeback(&self, inode_number: u64, thread_id: u32) -> Option<OpenedFile> {
         let writebacks = self.writebacks.lock();
-        let (&handle_id, _) = (writebacks.running.iter())
+        let (&handle_id, writeback) = (writebacks.running.iter())
             .find(|(_, it)| it.inode.number == inode_number && it.thread_id == Some(thread_id))?;
-        let flags =
-            FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_NOFLUSH;
+        let mut flags = FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH;
+        flags.set(FopenFlags::FOPEN_DIRECT_IO, !matches!(writeback.purpose, Purpose::Mapping));
         Some(OpenedFile { descriptor: Descriptor { inode_number, handle_id }, flags })
     }
 

@@ -9,9 +9,10 @@ use std::time::Duration;
 
 use super::Task;
 use super::invalidation::Invalidator;
+use super::message::{Reply, encode_packet};
 use super::packet_queue::PacketQueue;
 use super::probes::{
-    has_length, load_pages, look_up_directory, probe_length_change, refresh_attributes,
+    has_length, list_holes, load_pages, look_up_directory, probe_length_change, refresh_attributes,
     write_back_pages,
 };
 use super::thread_pool::{PoolLimits, ThreadPool};
@@ -83,7 +84,7 @@ impl Pool {
             Task::DropPages { .. } => Self::Invalidations,
             Task::DropUnlockedPage { .. } | Task::RaiseLength { .. } => Self::LastPages,
             Task::WriteBackPages { .. } => Self::Writebacks,
-            Task::LoadPages { .. } => Self::Loaders,
+            Task::LoadPages { .. } | Task::ListHoles { .. } => Self::Loaders,
             Task::LookUpDirectory { .. } => Self::Directories,
             Task::DropName { .. } => Self::Names,
             Task::ProbeRaiseLength { .. }
@@ -155,10 +156,10 @@ impl Jobs {
                 }
                 // The kernel raises the length before it locks the last page.
                 Job::RunTask { task: Task::RaiseLength { .. }, token } => {
-                    send_reply(&self.replies, token, true);
+                    send_reply(&self.replies, token, Some(Vec::new()));
                 }
                 Job::RunTask { task: Task::DropUnlockedPage { .. }, token } => {
-                    send_reply(&self.replies, token, false);
+                    send_reply(&self.replies, token, None);
                 }
                 _ => {}
             }
@@ -172,12 +173,13 @@ impl Jobs {
 }
 
 /// The daemon ignores a second reply with `token`.
-fn send_reply(replies: &PacketQueue, token: u64, is_success: bool) {
-    replies.send_packet([&token.to_ne_bytes()[..], &[u8::from(is_success)]].concat());
+fn send_reply(replies: &PacketQueue, token: u64, output: Option<Vec<u8>>) {
+    replies.send_packet(encode_packet(&Reply { token, output }));
 }
 
-fn run_task(invalidator: &Invalidator, task: Task) -> bool {
-    match task {
+fn run_task(invalidator: &Invalidator, task: Task) -> Option<Vec<u8>> {
+    let is_success = match task {
+        Task::ListHoles { path, range } => return list_holes(path.as_ref(), range),
         Task::DropPages { inode_number, range } => invalidator.drop_range(inode_number, &range),
         Task::DropUnlockedPage { inode_number, offset } => {
             invalidator.drop_range(inode_number, &(offset..offset + PAGE_BYTES));
@@ -205,7 +207,8 @@ fn run_task(invalidator: &Invalidator, task: Task) -> bool {
         Task::CompareLength { path, length } => has_length(path.as_ref(), length),
         Task::LoadPages { path } => load_pages(path.as_ref()),
         Task::DropName { parent, name } => invalidator.drop_name(parent, &name),
-    }
+    };
+    is_success.then(Vec::new)
 }
 
 /// Divides `range`, which consists of whole pages, into at most `part_count` such ranges.

@@ -14,14 +14,14 @@ mod thread_pool;
 use std::collections::HashMap;
 use std::ffi::OsString;
 use std::fs::File;
-use std::io::{self, Read};
+use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 use std::time::Duration;
 
 pub(crate) use message::{Message, Task};
 use parking_lot::Mutex;
-pub(crate) use probes::encode_range;
+pub(crate) use probes::{decode_holes, encode_range};
 pub use process::run_watchdog;
 use rustix::ioctl::{Opcode, Setter, ioctl, opcode};
 use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
@@ -30,6 +30,7 @@ use tokio::process::{Child, Command};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
+use self::message::{Reply, encode_packet, read_packet};
 use self::packet_queue::PacketQueue;
 use crate::processes::OwnThread;
 
@@ -52,26 +53,22 @@ struct PendingTasks {
     /// The number of restarts of the watchdog.
     generation: u64,
     /// The callers of [`Watchdog::run_task`], by token.
-    senders: HashMap<u64, oneshot::Sender<bool>>,
+    senders: HashMap<u64, oneshot::Sender<Option<Vec<u8>>>>,
 }
 
 impl Watchdog {
     pub(crate) fn new() -> io::Result<Self> {
         let (daemon_end, watchdog_end) =
             socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
-        let mut replies = File::from(daemon_end.try_clone()?);
+        let replies = File::from(daemon_end.try_clone()?);
         let messages = PacketQueue::new(daemon_end)?;
         let (pending_tasks, process_id) = Default::default();
         let watchdog = Self { messages, watchdog_end, pending_tasks, process_id };
         let pending_tasks = watchdog.pending_tasks.clone();
         std::thread::Builder::new().spawn(move || {
-            let mut reply = [0; 9];
-            while replies.read_exact(&mut reply).is_ok() {
-                let [token @ .., is_success] = reply;
-                if let Some(sender) =
-                    pending_tasks.lock().senders.remove(&u64::from_ne_bytes(token))
-                {
-                    let _ = sender.send(is_success != 0);
+            while let Ok(Some(Reply { token, output })) = read_packet(&replies) {
+                if let Some(sender) = pending_tasks.lock().senders.remove(&token) {
+                    let _ = sender.send(output);
                 }
             }
         })?;
@@ -93,7 +90,7 @@ impl Watchdog {
 
     /// After [`Self::flush_messages`], the watchdog acts on `message` even if the daemon is paused.
     pub(crate) fn send_message(&self, message: &Message) {
-        self.messages.send_packet(message.encode());
+        self.messages.send_packet(encode_packet(message));
     }
 
     /// Precedes each reply, which may let a process reach pages whose deadline the socket had no room for.
@@ -105,6 +102,11 @@ impl Watchdog {
 
     /// Returns whether `task` has succeeded. The caller must hold nothing that its requests need.
     pub(crate) async fn run_task(&self, task: Task) -> bool {
+        self.run_query(task).await.is_some()
+    }
+
+    /// Like [`Self::run_task`], but returns the output of a task that has succeeded.
+    pub(crate) async fn run_query(&self, task: Task) -> Option<Vec<u8>> {
         loop {
             let (token, (sender, receiver)) = (rand::random(), oneshot::channel());
             let generation = {
@@ -114,8 +116,8 @@ impl Watchdog {
             };
             self.send_message(&Message::RunTask { task: task.clone(), token, generation });
             match receiver.await {
-                Ok(is_success) => return is_success,
-                Err(_) if !task.is_repeatable() => return false,
+                Ok(output) => return output,
+                Err(_) if !task.is_repeatable() => return None,
                 Err(_) => {}
             }
         }

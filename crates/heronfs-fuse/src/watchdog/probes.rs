@@ -10,11 +10,14 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::Duration;
 
+use heronfs_client::SparseRanges;
+use heronfs_memory::list_absent_pages;
 use rustix::fs::{
     Advice, AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxFlags, fadvise, openat2, statx,
 };
 use rustix::io::Errno;
 
+use super::message::{MAX_PACKET_BYTES, encode_packet};
 use crate::inode_state::ALL_PAGES;
 
 /// The kernel discards attributes that another reply has overtaken, and moves no directory while
@@ -23,6 +26,8 @@ const MAX_ATTEMPT_COUNT: usize = 50;
 const RETRY_DELAY: Duration = Duration::from_millis(5);
 /// The kernel truncates a longer advice to the read-ahead of a descriptor with `POSIX_FADV_SEQUENTIAL`.
 const ADVICE_BYTES: u64 = 256 << 10;
+/// An encoded range has at most 20 bytes.
+const MAX_HOLE_COUNT: usize = MAX_PACKET_BYTES / 20 - 1;
 
 /// Returns whether the kernel now has the current length of the file `path`.
 pub(super) fn refresh_attributes(path: &Path) -> bool {
@@ -73,6 +78,17 @@ pub(super) fn load_pages(path: &Path) -> bool {
         }
     }
     true
+}
+
+/// Returns the output for [`decode_holes`]. The mapping is never accessed, so it sends no request.
+pub(super) fn list_holes(path: &Path, range: Range<u64>) -> Option<Vec<u8>> {
+    let holes = SparseRanges::from_iter(list_absent_pages(&File::open(path).ok()?, range).ok()?);
+    let holes = holes.as_slice();
+    Some(encode_packet(&&holes[..holes.len().min(MAX_HOLE_COUNT)]))
+}
+
+pub(crate) fn decode_holes(output: &[u8]) -> Option<SparseRanges> {
+    postcard::from_bytes::<Vec<Range<u64>>>(output).ok().map(SparseRanges::from_iter)
 }
 
 /// Returns whether the kernel has found the directory `path`, and so has moved it there.

@@ -16,6 +16,7 @@ use rustix::time::{
 
 use super::invalidation::Invalidator;
 use super::jobs::Jobs;
+use super::message::read_packet;
 use super::packet_queue::PacketQueue;
 use super::{GENERATION_VARIABLE, Message};
 use crate::inode_state::CacheSize;
@@ -91,7 +92,7 @@ pub fn run_watchdog() -> io::Result<()> {
         if events[0].revents().is_empty() {
             continue;
         }
-        let Some(message) = Message::read_from(&input)? else { break };
+        let Some(message) = read_packet(&input)? else { break };
         match message {
             Message::SetDeadline { inode_number, deadline, size } => {
                 deadlines.set_deadline(inode_number, BootTime::ZERO + deadline, size);

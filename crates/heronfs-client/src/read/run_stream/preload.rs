@@ -52,7 +52,8 @@ impl PreloadState {
 /// Returns the start of the next step, if all its bytes have arrived.
 fn find_step(state: &State) -> Option<u64> {
     let start = state.preload.end.max(state.read_end + MIN_LEAD_BYTES).next_multiple_of(STEP_BYTES);
-    (state.is_open && start + STEP_BYTES <= state.buffer.range.end).then_some(start)
+    let has_arrived = state.is_open && start + STEP_BYTES <= state.buffer.range.end;
+    (has_arrived && state.ranges.contains_range(&(start..start + STEP_BYTES))).then_some(start)
 }
 
 /// The source of the bytes that a run has fetched ahead. It does not keep the run.
@@ -81,11 +82,10 @@ impl Preload {
     /// Waits for the next range to load, which the run then permits its reader to skip. Returns `None`
     /// once the run has ended or has become slow.
     pub async fn claim_range(&self) -> Option<Range<u64>> {
-        let (mut states, size) = self.0.upgrade().map(|run| (run.state.subscribe(), run.size))?;
+        let mut states = self.0.upgrade()?.state.subscribe();
         loop {
             // At the end of the file this returns before the reader does, which may then unmount.
-            let has_step_or_end =
-                |it: &State| find_step(it).is_some() || it.buffer.range.end >= size;
+            let has_step_or_end = |it: &State| find_step(it).is_some() || it.has_all_bytes();
             find_step(&*timeout(IDLE_TIMEOUT, states.wait_for(has_step_or_end)).await.ok()?.ok()?)?;
             let mut step = None;
             self.0.upgrade()?.state.send_if_modified(|state| {
@@ -101,7 +101,7 @@ impl Preload {
     /// Returns the bytes of `range`, unless the reader has passed them. The caller must check the lease
     /// of the file before it serves them.
     pub fn get_pieces(&self, range: &Range<u64>) -> Option<Vec<Bytes>> {
-        self.0.upgrade()?.state.borrow().buffer.get_pieces(range)
+        self.0.upgrade()?.state.borrow().get_pieces(range)
     }
 }
 
