@@ -214,3 +214,26 @@ fn runs_that_wait_for_a_slow_consumer_stay_in_the_page_cache() {
     let miss_count = result.origins.iter().filter(|it| **it != Origin::Cache).count();
     assert_eq!(miss_count, 0);
 }
+
+#[test]
+fn prepared_runs_that_are_evicted_are_fetched_together() {
+    let (mut scenario, blob) = crate::start_with_long_file(Duration::ZERO);
+    assert!(!scenario.is_read_from_cache(&blob));
+    let released_at = BootTime::now() + Duration::from_secs(8);
+    scenario.cluster.run_until("the peer releases its memory", |_| BootTime::now() >= released_at);
+    {
+        let mut volume = scenario.cluster.volume.0.lock();
+        (volume.cache_read_time, volume.sent_block_count) = (Duration::from_secs(3600), 0);
+    }
+    let (batch_time, started_at) = (Duration::from_millis(500), BootTime::now());
+    let handle =
+        scenario.cluster.start_read(Read { batch_time, ..scenario.describe_whole_read(blob) });
+    let evicted_at = started_at + Duration::from_millis(80);
+    scenario.cluster.run_until("the client's window is full", |_| BootTime::now() >= evicted_at);
+    scenario.evict_cache_files();
+    let checked_at = started_at + batch_time * 19 / 10;
+    scenario.cluster.run_until("one more run is due", |_| BootTime::now() >= checked_at);
+    let sent_block_count = scenario.cluster.volume.0.lock().sent_block_count;
+    assert!(sent_block_count >= 48, "holders sent {sent_block_count} blocks beyond the window");
+    assert!(scenario.cluster.finish_read(handle).is_complete);
+}

@@ -38,6 +38,12 @@ pub(super) enum PreparedRun {
     Fetched(Arc<Refetch>),
 }
 
+impl PreparedRun {
+    fn is_evicted(&self) -> bool {
+        matches!(self, Self::Resident(run, _) if !run.is_resident())
+    }
+}
+
 /// The fetch of the stored runs that the disk has failed to deliver, in their order.
 pub(super) struct Refetch {
     pub stream: BlockStream,
@@ -63,8 +69,9 @@ impl State {
         })
     }
 
-    fn count_pending_blocks(&self) -> u64 {
-        self.pending_runs.iter().map(|run| run.extent.blocks.len() as u64).sum()
+    fn count_stored_blocks(&self) -> u64 {
+        let stored_runs = self.runs.iter().filter(|run| run.is_stored);
+        stored_runs.map(|run| run.extent.blocks.len() as u64).sum()
     }
 
     /// Returns the number of prepared runs that have a file.
@@ -120,12 +127,29 @@ impl Stream<'_> {
         }
     }
 
-    /// Returns `prepared`, the next run to be sent, in a state in which `sendfile` does not block.
+    /// Returns `prepared`, the next run to be sent, in a state in which its copy does not wait for the disk.
     pub(super) async fn renew_run(&self, extent: &Extent, prepared: PreparedRun) -> PreparedRun {
-        let PreparedRun::Resident(run, checked_at) = prepared else { return prepared };
-        let pending = PendingRun { extent: extent.clone(), resident: Some((run, checked_at)) };
+        if !prepared.is_evicted() {
+            return prepared;
+        }
         // It precedes the runs that are being fetched.
-        self.prepare_run(pending, &mut Weak::new()).await
+        let pending = PendingRun { extent: extent.clone(), resident: None };
+        let prepared = self.prepare_run(pending, &mut Weak::new()).await;
+        if let PreparedRun::Fetched(fetch) = &prepared {
+            self.refetch_evicted_runs(fetch);
+        }
+        prepared
+    }
+
+    /// Appends the prepared runs that have left the page cache to `fetch`, so that they arrive together.
+    fn refetch_evicted_runs(&self, fetch: &Arc<Refetch>) {
+        self.update_state(|State { runs, prepared_runs, .. }| {
+            let stored_runs = runs.iter().filter(|run| run.is_stored).zip(prepared_runs);
+            for (run, prepared) in stored_runs.filter(|(_, prepared)| prepared.is_evicted()) {
+                fetch.stream.push_extent(run.extent.clone());
+                *prepared = PreparedRun::Fetched(fetch.clone());
+            }
+        });
     }
 
     async fn prepare_run(&self, pending: PendingRun, refetch: &mut Weak<Refetch>) -> PreparedRun {
@@ -146,7 +170,7 @@ impl Stream<'_> {
         let fetch = refetch.upgrade().unwrap_or_else(|| {
             // What has evicted this run has probably evicted the later ones.
             let block_count =
-                self.state.borrow().count_pending_blocks().max(extent.blocks.len() as u64);
+                self.state.borrow().count_stored_blocks().max(extent.blocks.len() as u64);
             let locator = self.cache.host.create_locator();
             let stream = self.cache.exchange.open_stream(block_count, false, locator);
             Arc::new(Refetch { stream, blocks: Mutex::default() })
