@@ -22,13 +22,17 @@ use tokio::net::unix::WriteHalf;
 use crate::protocol::{Reply, write_frame};
 use crate::record::{HEADER_BYTES, RECORD_BYTES, encode_header};
 
-/// Each slot holds one record. No client's window is larger.
-const SLOT_COUNT: u8 = 128;
+/// Each slot holds one record: 16 MiB in all. A client permits no more blocks in transit.
+const SLOT_COUNT: u8 = u8::MAX;
 /// The first use of a slot costs more than the socket, so this many blocks of a stream take that.
 pub(crate) const UNSHARED_BLOCKS: u64 = 256;
 
 pub(crate) fn get_slot_offset(slot: u8) -> usize {
     usize::from(slot) * RECORD_BYTES
+}
+
+pub(crate) fn count_slots(memory: &SharedMemory) -> u64 {
+    (memory.get_length() / RECORD_BYTES) as u64
 }
 
 /// The server's end.

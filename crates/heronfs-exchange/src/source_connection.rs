@@ -125,6 +125,8 @@ impl SourceConnection {
             replies.push((self.source_id, reply));
             if replies.len() >= MAX_BATCHED_REPLIES {
                 self.submit_replies(&mut replies);
+                // A stream that the replies have woken waits for this worker.
+                tokio::task::yield_now().await;
             }
         }
     }

@@ -30,6 +30,11 @@ impl SharedMemory {
         MmapOptions::new().map_raw(&File::from(descriptor)).map(Self)
     }
 
+    /// Returns the number of bytes.
+    pub fn get_length(&self) -> usize {
+        self.0.len()
+    }
+
     /// Returns the address of `length` bytes at `offset`, or `None` if they exceed the memory.
     fn locate_bytes(&self, offset: usize, length: usize) -> Option<*mut u8> {
         let is_within = offset.checked_add(length)? <= self.0.len();

@@ -129,24 +129,34 @@ impl Forwarded {
     }
 
     /// Returns the new ones among the first `max_extent_count` extents, and the limits relative to the
-    /// transfer's start if they changed.
+    /// transfer's start if they changed. They permit at most `slot_count` blocks in transit.
     pub fn take_changes(
         &mut self,
         demand: &Demand,
         max_extent_count: usize,
+        slot_count: u64,
     ) -> (Vec<Extent>, Option<Limits>) {
         let first_index = self.extent_count.saturating_sub(demand.finished_extent_count);
         let indexes = first_index..demand.extents.len().min(max_extent_count).max(first_index);
         self.extent_count += indexes.len();
-        let mut limits = Limits {
-            send_count: demand.limits.send_count.saturating_sub(self.start),
+        let send_count =
+            demand.limits.send_count.min(demand.received_count.saturating_add(slot_count));
+        let limits = Limits {
+            send_count: send_count.saturating_sub(self.start),
             fetch_count: demand.limits.fetch_count.saturating_sub(self.start),
-            ..self.limits
+            received_count: demand.received_count - self.start,
         };
-        let is_changed = limits != self.limits;
-        // This alone is not worth a request.
-        limits.received_count = demand.received_count - self.start;
-        self.limits = limits;
+        // While blocks occupy most slots, their arrival leads to the next request.
+        let is_changed = match send_count < demand.limits.send_count {
+            true => limits.send_count >= self.limits.send_count + slot_count / 4,
+            false => {
+                (limits.send_count, limits.fetch_count)
+                    != (self.limits.send_count, self.limits.fetch_count)
+            }
+        };
+        if is_changed {
+            self.limits = limits;
+        }
         (demand.extents.range(indexes).cloned().collect(), is_changed.then_some(limits))
     }
 }
@@ -154,6 +164,18 @@ impl Forwarded {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn blocks_in_transit_are_limited_to_the_slots() {
+        let limits = Limits { send_count: 500, fetch_count: 900, received_count: 0 };
+        let mut demand = Demand { limits, ..Demand::default() };
+        let mut forwarded = Forwarded::new(&demand);
+        let send_counts = [0, 16, 32, 360, 372, 500].map(|received_count| {
+            demand.received_count = received_count;
+            forwarded.take_changes(&demand, 0, 128).1.map(|limits| limits.send_count)
+        });
+        assert_eq!(send_counts, [Some(128), None, Some(160), Some(488), Some(500), None]);
+    }
 
     #[test]
     fn capability_expires_only_for_unfinished_extents_from_before_a_renewal() {

@@ -15,10 +15,11 @@ use super::demand::Demand;
 use super::transfer::Transfer;
 
 /// The cache does the read-ahead, so a stream receives only enough ahead to hide the local round
-/// trip. The consumers of a process share 16 MiB for that.
-const TOTAL_WINDOW_BLOCKS: u64 = 256;
+/// trip. The consumers of a process share 32 MiB for that, which last 10 ms at 25 Gbit/s.
+const TOTAL_WINDOW_BLOCKS: u64 = 512;
 const MIN_WINDOW_BLOCKS: u64 = 2;
-const MAX_WINDOW_BLOCKS: u64 = 128;
+/// A window grows from this by a quarter of the consumed blocks, so a reader that stops early wastes little.
+const INITIAL_WINDOW_BLOCKS: u64 = 128;
 /// A longer wait for the next block is a stall.
 const STALL_DURATION: Duration = Duration::from_millis(200);
 
@@ -128,11 +129,11 @@ impl CachedStream {
         let (demand, window) = match &self.route {
             Route::Direct(stream) => return stream.advance(consumed_count, read_ahead_count),
             // The blocks of a prefetch are in the exchange's cache, which has its own limit.
-            Route::Cache { demand, events: None } => (demand, MAX_WINDOW_BLOCKS),
+            Route::Cache { demand, events: None } => (demand, INITIAL_WINDOW_BLOCKS),
             Route::Cache { demand, .. } => {
                 let share =
                     TOTAL_WINDOW_BLOCKS / self.shared.consumer_count.load(Ordering::Relaxed);
-                (demand, share.clamp(MIN_WINDOW_BLOCKS, MAX_WINDOW_BLOCKS))
+                (demand, share.clamp(MIN_WINDOW_BLOCKS, INITIAL_WINDOW_BLOCKS + consumed_count / 4))
             }
         };
         demand.send_if_modified(|demand| {

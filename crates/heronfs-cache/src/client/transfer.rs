@@ -31,7 +31,7 @@ use crate::protocol::{
     INITIAL_PUSHED_EXTENTS, MAX_BATCH_BLOCKS, MAX_PUSHED_EXTENTS, Reply, Request, encode_frame,
     read_frame,
 };
-use crate::shared_records::receive_memory;
+use crate::shared_records::{count_slots, receive_memory};
 
 /// The cache has failed if it sends no heartbeat for this long.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -132,6 +132,10 @@ impl Transfer {
     /// then use this one.
     async fn use_connection(&self, dial: Dial) -> Result<(), Failure> {
         let mut connection = self.shared.connector.finish_dial(dial).await?;
+        if Scheduler::is_long_stream(self.block_count) {
+            // The handshake can have run on another runtime, whose thread would relay each wake-up.
+            connection.socket = UnixStream::from_std(connection.socket.into_std()?)?;
+        }
         let (mut reader, mut writer) = connection.socket.split();
         let ((batch_sender, batches), memory) = (mpsc::unbounded_channel(), MemoryCell::new());
         let is_reusable = tokio::select! {
@@ -194,7 +198,8 @@ impl Transfer {
                     return Ok(false);
                 }
                 let max_count = memory.get().map_or(INITIAL_PUSHED_EXTENTS, |_| MAX_PUSHED_EXTENTS);
-                let (extents, limits) = forwarded.take_changes(&demand, max_count);
+                let slot_count = memory.get().map_or(u64::MAX, |it| count_slots(it));
+                let (extents, limits) = forwarded.take_changes(&demand, max_count, slot_count);
                 let requests = extents.into_iter().map(&mut delegate_extent).map(Request::Push);
                 for request in requests.chain(limits.map(Request::Advance)) {
                     encode_frame(&request, &mut output);

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
-use std::io;
+use std::io::{self, Cursor};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,9 +10,12 @@ use std::time::Duration;
 use heronfs_net::{CredentialCheck, HostConnection, HostListener, HostService};
 use heronfs_proto::{Access, BLOCK_BYTES, BlobId, Capability, ChunkId, ChunkSize, Identity, Role};
 use socket2::SockRef;
-use tokio::io::BufReader;
+use tokio::io::{AsyncRead, AsyncReadExt, BufReader};
 use tokio::net::UnixStream;
+use tokio::net::unix::WriteHalf;
+use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::HostCache;
 use super::inventory::LeafSet;
@@ -28,6 +31,10 @@ async fn wait_for_invalid_credential(mut check: CredentialCheck) {
     while check.verify_remote().is_ok() {
         sleep(CREDENTIAL_CHECK_INTERVAL).await;
     }
+}
+
+async fn read_request(reader: &mut (impl AsyncRead + Unpin)) -> io::Result<Request> {
+    timeout(IDLE_TIMEOUT, read_frame(reader)).await?
 }
 
 impl HostCache {
@@ -46,32 +53,56 @@ impl HostCache {
 
     /// Answers the requests of `client` on `socket` until it closes, fails or is idle.
     pub(crate) async fn serve_client(self: Arc<Self>, socket: UnixStream, client: Identity) {
-        let Err(error) = self.answer_requests(socket, &client).await;
-        tracing::debug!(client = client.name, %error, "cache connection ended");
+        let name = client.name.clone();
+        let Err(error) = self.run_session(socket, client).await;
+        tracing::debug!(client = name, %error, "cache connection ended");
     }
 
-    async fn answer_requests(
-        &self,
+    /// From its first long stream on, a connection runs on the workers that fetch. Between two runtimes,
+    /// each batch would cost several wake-ups.
+    async fn run_session(
+        self: Arc<Self>,
         mut socket: UnixStream,
-        client: &Identity,
+        client: Identity,
     ) -> io::Result<Infallible> {
         SockRef::from(&socket).set_send_buffer_size(SEND_BUFFER_BYTES)?;
         let (reader, mut writer) = socket.split();
         let mut reader = BufReader::new(reader);
-        loop {
-            match timeout(IDLE_TIMEOUT, read_frame(&mut reader)).await?? {
-                Request::Open { block_count, is_warming, accepts_shared_memory } => {
-                    let options = StreamOptions { block_count, is_warming, accepts_shared_memory };
-                    let socket = (&mut reader, &mut writer);
-                    serve_stream(self, client, options, socket).await?;
-                }
-                request => {
-                    let reply = self.run_command(client, request).await;
-                    let reply = reply.unwrap_or_else(Reply::Denied);
-                    timeout(IDLE_TIMEOUT, write_frame(&mut writer, &reply)).await??;
-                }
+        let (request, workers) = loop {
+            let request = read_request(&mut reader).await?;
+            if let Request::Open { block_count, .. } = request
+                && let workers = self.exchange.prepare_runtime(block_count)
+                && workers.id() != Handle::current().id()
+            {
+                break (request, workers.clone());
             }
+            self.answer_request(&client, request, (&mut reader, &mut writer)).await?;
+        };
+        let (unread, socket) = (Cursor::new(reader.buffer().to_vec()), socket.into_std()?);
+        let task = workers.spawn(async move {
+            let (mut socket, mut request) = (UnixStream::from_std(socket)?, request);
+            let (reader, mut writer) = socket.split();
+            let mut reader = BufReader::new(unread.chain(reader));
+            loop {
+                self.answer_request(&client, request, (&mut reader, &mut writer)).await?;
+                request = read_request(&mut reader).await?;
+            }
+        });
+        AbortOnDropHandle::new(task).await?
+    }
+
+    async fn answer_request(
+        &self,
+        client: &Identity,
+        request: Request,
+        (reader, writer): (&mut (impl AsyncRead + Unpin), &mut WriteHalf<'_>),
+    ) -> io::Result<()> {
+        if let Request::Open { block_count, is_warming, accepts_shared_memory } = request {
+            let options = StreamOptions { block_count, is_warming, accepts_shared_memory };
+            return serve_stream(self, client, options, (reader, writer)).await;
         }
+        let reply = self.run_command(client, request).await.unwrap_or_else(Reply::Denied);
+        timeout(IDLE_TIMEOUT, write_frame(writer, &reply)).await?
     }
 
     /// The error is the cause of a denial.

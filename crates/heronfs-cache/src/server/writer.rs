@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use heronfs_exchange::Block;
+use heronfs_exchange::{Block, BlockId};
 use heronfs_memory::write_back;
 use heronfs_proto::{BootTime, ChunkId};
 use parking_lot::Mutex;
@@ -27,12 +27,12 @@ const MAX_DIRTY_BYTES: u64 = 1 << 30;
 const WRITEBACK_DELAY: Duration = Duration::from_secs(2);
 
 /// Consecutive blocks of one chunk.
-pub(super) struct Write {
-    pub chunk_id: ChunkId,
-    pub first_leaf: u32,
-    pub blocks: Vec<Block>,
+struct Write {
+    chunk_id: ChunkId,
+    first_leaf: u32,
+    blocks: Vec<Block>,
     /// A user has asked for the blocks to be stored, so a busy disk only delays that.
-    pub is_warming: bool,
+    is_warming: bool,
 }
 
 impl Write {
@@ -73,16 +73,23 @@ impl WriteQueue {
 }
 
 impl HostCache {
-    /// Queues `write` if the disk has time for it. It waits only if `write.is_warming`.
-    pub(super) async fn admit_blocks(&self, write: Write) {
+    /// Queues `run`, consecutive blocks of one chunk, if the disk has time. It waits only if `is_warming`.
+    pub(super) async fn admit_blocks(&self, run: &[(BlockId, &Block)], is_warming: bool) {
         let pending = &self.write_queue.pending;
         let has_capacity =
             |each: &PendingWrites| each.queued_count - each.finished_count < MAX_PENDING_BLOCKS;
-        if write.is_warming {
+        if is_warming {
             let _ = pending.subscribe().wait_for(has_capacity).await;
         } else if !self.may_admit(has_capacity) {
-            return self.counters.lock().skipped_bytes += write.count_bytes();
+            let byte_count: usize = run.iter().map(|(_, block)| block.data.len()).sum();
+            return self.counters.lock().skipped_bytes += byte_count as u64;
         }
+        let write = Write {
+            chunk_id: run[0].0.get_chunk_id(self.get_chunk_size()),
+            first_leaf: run[0].0.get_leaf_index(self.get_chunk_size()),
+            blocks: run.iter().map(|&(_, block)| block.clone()).collect(),
+            is_warming,
+        };
         pending.send_modify(|pending| {
             pending.queued_count += write.blocks.len() as u64;
             pending.writes.push(write);

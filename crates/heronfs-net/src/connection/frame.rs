@@ -18,6 +18,8 @@ use crate::tls::describe_rejection;
 pub const MAX_FRAME_BYTES: usize = 1 << 20;
 
 const LENGTH_PREFIX_BYTES: usize = 4;
+/// Holds the header of a block. Each reallocation takes the allocator's lock, of which a peer has one.
+const INITIAL_FRAME_CAPACITY: usize = 384;
 
 /// A frame cannot be read or written. The connection is unusable afterwards.
 #[derive(Debug, thiserror::Error)]
@@ -89,6 +91,9 @@ impl ConnectionReader {
     }
 
     async fn fill_partial_frame(&mut self, length: usize) -> Result<(), FrameError> {
+        if self.partial_frame.capacity() == 0 {
+            self.partial_frame = Vec::with_capacity(INITIAL_FRAME_CAPACITY);
+        }
         while let missing_bytes @ 1.. = length.saturating_sub(self.partial_frame.len()) {
             let mut output = (&mut self.partial_frame).limit(missing_bytes);
             let read_bytes = std::future::poll_fn(|context| {

@@ -1,9 +1,10 @@
 //! Serves one stream of a local client, from cache files and from the network.
 //!
-//! Six loops run concurrently. `receive_requests` passes extents to `plan_runs`, which divides
+//! Seven loops run concurrently. `receive_requests` passes extents to `plan_runs`, which divides
 //! them into stored and missing runs as the read-ahead reaches them. `prepare_runs` reads stored runs
 //! from the disk, `receive_blocks` admits the blocks of the missing runs, and `send_runs` sends all
 //! runs in order. `supply_runs` reads missing runs from a slow disk before they arrive.
+//! `report_consumption` moves the read-ahead.
 
 mod planning;
 mod preparation;
@@ -19,8 +20,8 @@ use heronfs_exchange::{
     Block, BlockId, BlockStream, DeliveredBlock, Extent, Scheduler, StreamEvent,
 };
 use heronfs_proto::Identity;
-use tokio::io::BufReader;
-use tokio::net::unix::{ReadHalf, WriteHalf};
+use tokio::io::AsyncRead;
+use tokio::net::unix::WriteHalf;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -28,12 +29,14 @@ use self::preparation::{PendingRun, PreparedRun};
 use self::sending::Sender;
 use self::supply::SpareRun;
 use super::HostCache;
-use super::writer::Write;
 use crate::extent::is_valid_extent;
 use crate::protocol::{
     IDLE_TIMEOUT, Limits, MAX_BATCH_BLOCKS, MAX_PUSHED_EXTENTS, Request, read_frame,
 };
 use crate::shared_records::{SharedRecordWriter, UNSHARED_BLOCKS};
+
+/// Bounds the blocks that a client can take from the budget of the exchange.
+const MAX_PENDING_BLOCKS: u64 = 128;
 
 /// The fields of [`Request::Open`].
 pub(super) struct StreamOptions {
@@ -72,11 +75,19 @@ struct State {
     /// The parts of `planned_count` and of `sent_count` that come from the exchange.
     missing_count: u64,
     consumed_count: u64,
+    /// Whether blocks were sent or the read-ahead has changed since [`Stream::advance_fetch`].
+    is_fetch_outdated: bool,
 }
 
 impl State {
     fn count_due_blocks(&self) -> u64 {
         self.limits.send_count.min(self.pushed_count).saturating_sub(self.sent_count)
+    }
+
+    /// Returns whether less than a batch has arrived, or less than the client accepts at once.
+    fn needs_fetched_blocks(&self) -> bool {
+        let due_count = self.count_due_blocks().min(MAX_PENDING_BLOCKS) as usize;
+        self.fetched_blocks.len() < due_count.max(MAX_BATCH_BLOCKS)
     }
 
     fn get_read_ahead_count(&self) -> u64 {
@@ -101,7 +112,7 @@ pub(super) async fn serve_stream(
     cache: &HostCache,
     client: &Identity,
     StreamOptions { block_count, is_warming, accepts_shared_memory }: StreamOptions,
-    (reader, writer): (&mut BufReader<ReadHalf<'_>>, &mut WriteHalf<'_>),
+    (reader, writer): (&mut (impl AsyncRead + Unpin), &mut WriteHalf<'_>),
 ) -> io::Result<()> {
     let shared_records = match accepts_shared_memory && block_count > UNSHARED_BLOCKS {
         true => timeout(IDLE_TIMEOUT, SharedRecordWriter::send_memory(writer)).await??,
@@ -120,8 +131,7 @@ pub(super) async fn serve_stream(
         fetch,
         has_progressed: AtomicBool::new(false),
     };
-    let mut sender =
-        Sender::new(&stream, writer, shared_records, cache.exchange.prepare_runtime(block_count));
+    let mut sender = Sender::new(&stream, writer, shared_records);
     let result = tokio::select! {
         biased;
         result = stream.receive_requests(reader) => result,
@@ -130,11 +140,13 @@ pub(super) async fn serve_stream(
         never = stream.supply_runs() => match never {},
         Err(error) = stream.receive_blocks() => Err(error),
         Err(error) = sender.send_runs() => Err(error),
+        never = stream.report_consumption() => match never {},
     };
     // `receive_blocks` has not seen the read-ahead of a client that pauses, or the blocks that the
     // reader of a private cache has taken from their common exchange.
     let missing_ids = stream.update_state(|state| std::mem::take(&mut state.missing_ids));
-    stream.admit_blocks(&cache.exchange.find_cached_blocks(missing_ids)).await;
+    let blocks = cache.exchange.find_cached_blocks(missing_ids);
+    stream.admit_blocks(blocks.iter().map(|(block_id, block)| (*block_id, block)).collect()).await;
     result
 }
 
@@ -173,7 +185,20 @@ impl Stream<'_> {
         }
     }
 
-    async fn receive_requests(&self, reader: &mut BufReader<ReadHalf<'_>>) -> io::Result<()> {
+    /// Each step of the read-ahead runs the scheduler and sends its requests, which takes longer than the
+    /// rest of a batch. This loop is polled last, so the batches of one wake-up share a step.
+    async fn report_consumption(&self) -> Infallible {
+        loop {
+            self.wait_until(|state| state.is_fetch_outdated).await;
+            self.state.send_if_modified(|state| {
+                state.is_fetch_outdated = false;
+                false
+            });
+            self.advance_fetch();
+        }
+    }
+
+    async fn receive_requests(&self, reader: &mut (impl AsyncRead + Unpin)) -> io::Result<()> {
         loop {
             match read_frame(reader).await? {
                 Request::Push(extent)
@@ -186,10 +211,11 @@ impl Stream<'_> {
                         state.unplanned_extents.push_back(extent);
                     });
                 }
-                Request::Advance(limits) => {
-                    self.update_state(|state| state.limits = limits);
-                    self.advance_fetch();
-                }
+                Request::Advance(limits) => self.update_state(|state| {
+                    let previous_count = state.get_read_ahead_count();
+                    state.limits = limits;
+                    state.is_fetch_outdated |= state.get_read_ahead_count() != previous_count;
+                }),
                 Request::Close => return Ok(()),
                 _ => return Err(io::Error::other("the request is invalid for an open stream")),
             }
@@ -234,45 +260,40 @@ impl Stream<'_> {
     async fn receive_blocks(&self) -> io::Result<Infallible> {
         loop {
             // The blocks of a stalled client stay in the exchange, which limits their total.
-            self.wait_until(|state| state.fetched_blocks.len() < MAX_BATCH_BLOCKS).await;
+            self.wait_until(State::needs_fetched_blocks).await;
             let blocks = self.receive_batch(&self.fetch).await?;
             let horizon = self.fetch.get_horizon();
             let has_used_disk = self.state.borrow().supply_end > 0;
             let supply_end = if has_used_disk { self.fetch.get_supply_end() } else { 0 };
-            let identified_blocks: Vec<_> = self.update_state(|state| {
+            let block_ids: Vec<_> = self.update_state(|state| {
                 (state.horizon, state.supply_end) = (horizon, supply_end);
-                let block_ids = state.missing_ids.drain(..blocks.len());
-                block_ids.zip(blocks.iter().map(|delivered| delivered.block.clone())).collect()
+                state.missing_ids.drain(..blocks.len()).collect()
             });
-            self.admit_blocks(&identified_blocks).await;
+            self.admit_blocks(
+                block_ids.into_iter().zip(blocks.iter().map(|it| &it.block)).collect(),
+            )
+            .await;
             self.update_state(|state| state.fetched_blocks.extend(blocks));
         }
     }
 
     /// Queues one write for each sequence of consecutive `blocks` within a chunk.
-    async fn admit_blocks(&self, blocks: &[(BlockId, Block)]) {
+    async fn admit_blocks(&self, blocks: Vec<(BlockId, &Block)>) {
         let chunk_size = self.cache.get_chunk_size();
         let is_continued = |(left, _): &(BlockId, _), (right, _): &(BlockId, _)| {
             left.index + 1 == right.index
                 && left.get_chunk_id(chunk_size) == right.get_chunk_id(chunk_size)
         };
-        let create_write = |run: &[(BlockId, Block)]| Write {
-            chunk_id: run[0].0.get_chunk_id(chunk_size),
-            first_leaf: run[0].0.get_leaf_index(chunk_size),
-            blocks: run.iter().map(|(_, block)| block.clone()).collect(),
-            is_warming: self.is_warming,
-        };
         // A write would make a stored chunk count as dirty, and a busy disk then removes it.
-        let is_new = |run: &&[(BlockId, Block)]| {
+        let is_new = |run: &&[(BlockId, &Block)]| {
             let leaves =
                 self.cache.store.lock_inventory().get_leaves(run[0].0.get_chunk_id(chunk_size));
             self.is_warming
                 || run.iter().any(|(id, _)| !leaves.contains(id.get_leaf_index(chunk_size)))
         };
-        let writes: Vec<_> =
-            blocks.chunk_by(is_continued).filter(is_new).map(create_write).collect();
-        for write in writes {
-            self.cache.admit_blocks(write).await;
+        let runs: Vec<_> = blocks.chunk_by(is_continued).filter(is_new).collect();
+        for run in runs {
+            self.cache.admit_blocks(run, self.is_warming).await;
         }
     }
 }

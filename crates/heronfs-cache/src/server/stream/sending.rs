@@ -1,18 +1,17 @@
 //! Sends the runs of a stream in order: through the shared memory, or else through the socket.
 
-use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io::{self, IoSlice};
 use std::pin::{Pin, pin};
 use std::sync::atomic::Ordering;
-use std::task::Poll;
 use std::time::Duration;
 
+use futures::stream::FuturesOrdered;
+use futures::{FutureExt, StreamExt};
 use heronfs_exchange::{BlockId, BlockStream, DeliveredBlock, Extent, Origin};
 use heronfs_proto::BootTime;
 use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::unix::WriteHalf;
-use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
@@ -25,20 +24,13 @@ use crate::server::disk_read::StoredRun;
 use crate::shared_records::{SharedRecordWriter, Slots};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
-/// One core copies 2.5 GB/s from the page cache. So a batch that follows another within this time is
-/// copied by a worker, and up to this many at once. A slower stream saves those wake-ups.
-const MAX_PARALLEL_INTERVAL: Duration = Duration::from_millis(1);
-const MAX_PENDING_COPIES: usize = 8;
 
 pub(super) struct Sender<'a, 'socket> {
     stream: &'a Stream<'a>,
     writer: &'a mut WriteHalf<'socket>,
     shared_records: Option<SharedRecordWriter>,
-    workers: &'a Handle,
     /// The copies to the shared memory, each with its reply. Those precede any other reply.
-    pending_copies: VecDeque<JoinHandle<io::Result<Reply>>>,
-    /// When the latest copy has started.
-    copied_at: BootTime,
+    pending_copies: FuturesOrdered<JoinHandle<io::Result<Reply>>>,
 }
 
 impl<'a, 'socket> Sender<'a, 'socket> {
@@ -46,10 +38,8 @@ impl<'a, 'socket> Sender<'a, 'socket> {
         stream: &'a Stream<'a>,
         writer: &'a mut WriteHalf<'socket>,
         shared_records: Option<SharedRecordWriter>,
-        workers: &'a Handle,
     ) -> Self {
-        let (pending_copies, copied_at) = Default::default();
-        Self { stream, writer, shared_records, workers, pending_copies, copied_at }
+        Self { stream, writer, shared_records, pending_copies: FuturesOrdered::new() }
     }
 
     pub(super) async fn send_runs(&mut self) -> io::Result<Infallible> {
@@ -127,36 +117,35 @@ impl<'a, 'socket> Sender<'a, 'socket> {
         mut future: Pin<&mut impl Future<Output = T>>,
     ) -> io::Result<Option<T>> {
         loop {
-            match (futures::poll!(future.as_mut()), self.pending_copies.len()) {
-                (Poll::Ready(output), _) => return Ok(Some(output)),
-                (Poll::Pending, 0) => return Ok(None),
-                (Poll::Pending, count) => self.finish_copies(count - 1).await?,
+            let first = tokio::select! {
+                biased;
+                output = future.as_mut() => return Ok(Some(output)),
+                first = self.pending_copies.next() => first,
+            };
+            let Some(first) = first else { return Ok(None) };
+            let mut frames = Vec::new();
+            encode_frame(&first??, &mut frames);
+            while let Some(Some(next)) = self.pending_copies.next().now_or_never() {
+                encode_frame(&next??, &mut frames);
             }
+            timeout(IDLE_TIMEOUT, self.writer.write_all(&frames)).await??;
         }
     }
 
-    /// Sends the replies of the oldest pending copies, until at most `max_count` remain.
-    async fn finish_copies(&mut self, max_count: usize) -> io::Result<()> {
-        for copy in self.pending_copies.drain(..self.pending_copies.len().saturating_sub(max_count))
-        {
-            timeout(IDLE_TIMEOUT, write_frame(self.writer, &copy.await??)).await??;
-        }
-        Ok(())
+    /// Sends the replies of all pending copies.
+    async fn finish_copies(&mut self) -> io::Result<()> {
+        self.finish_copies_during(pin!(std::future::pending::<()>())).await.map(drop)
     }
 
-    /// Sends a batch whose records `copy` writes to the shared memory. It returns their slots.
-    async fn send_shared_batch(
+    /// Starts a batch whose records `copy` writes to the shared memory. It returns their slots, whose
+    /// number bounds the pending copies. The latest task stays on this worker, so a slow stream wakes no other.
+    fn start_shared_batch(
         &mut self,
         origins: Vec<Origin>,
         copy: impl FnOnce() -> io::Result<Vec<u8>> + Send + 'static,
-    ) -> io::Result<()> {
+    ) {
         let copy = async move { copy().map(|slots| Reply::SharedBlocks { origins, slots }) };
-        let previous_at = std::mem::replace(&mut self.copied_at, BootTime::now());
-        if self.pending_copies.is_empty() && self.copied_at - previous_at > MAX_PARALLEL_INTERVAL {
-            return write_frame(self.writer, &copy.await?).await;
-        }
-        self.pending_copies.push_back(self.workers.spawn(copy));
-        self.finish_copies(MAX_PENDING_COPIES).await
+        self.pending_copies.push_back(tokio::spawn(copy));
     }
 
     /// Removes the next due blocks from `extent`, at most `max_count`, and returns how many.
@@ -166,6 +155,7 @@ impl<'a, 'socket> Sender<'a, 'socket> {
             let due_count = state.count_due_blocks().min(MAX_BATCH_BLOCKS as u64) as usize;
             let block_count = due_count.min(extent.blocks.len()).min(max_count);
             state.sent_count += block_count as u64;
+            state.is_fetch_outdated = true;
             block_count
         });
         extent.blocks.start += block_count as u32;
@@ -182,7 +172,6 @@ impl<'a, 'socket> Sender<'a, 'socket> {
                 state.consumed_count += block_count as u64;
                 Vec::from_iter(state.fetched_blocks.drain(..block_count))
             });
-            stream.advance_fetch();
             timeout(IDLE_TIMEOUT, self.send_blocks(blocks)).await??;
         }
         Ok(())
@@ -205,10 +194,8 @@ impl<'a, 'socket> Sender<'a, 'socket> {
                 Vec::from_iter(fetched.drain(..block_count))
             };
             fetch.advance_stream();
-            stream.advance_fetch();
-            let identify_block =
-                |(index, it): (_, &DeliveredBlock)| (BlockId { blob_id, index }, it.block.clone());
-            stream.admit_blocks(&Vec::from_iter((start..).zip(&blocks).map(identify_block))).await;
+            let block_ids = (start..).map(|index| BlockId { blob_id, index });
+            stream.admit_blocks(block_ids.zip(blocks.iter().map(|it| &it.block)).collect()).await;
             timeout(IDLE_TIMEOUT, self.send_blocks(blocks)).await??;
         }
         Ok(())
@@ -221,7 +208,6 @@ impl<'a, 'socket> Sender<'a, 'socket> {
             let start = extent.blocks.start;
             let block_count = self.start_batch(&mut extent, usize::MAX)?;
             let blocks = start..extent.blocks.start;
-            self.stream.advance_fetch();
             cache.store.lock_inventory().record_hit(run.chunk_id, block_count as u32);
             cache.counters.lock().hit_bytes += count_data_bytes(&extent, &blocks) as u64;
             let length = count_record_bytes(&extent, &blocks);
@@ -247,11 +233,10 @@ impl<'a, 'socket> Sender<'a, 'socket> {
         let end = *offset + length as u64;
         if let Some(slots) = self.allocate_slots(block_count) {
             let (file, range) = (run.file.clone(), std::mem::replace(offset, end)..end);
-            return self
-                .send_shared_batch(origins, move || slots.write_records(&file, range))
-                .await;
+            self.start_shared_batch(origins, move || slots.write_records(&file, range));
+            return Ok(());
         }
-        self.finish_copies(0).await?;
+        self.finish_copies().await?;
         write_frame(self.writer, &Reply::Blocks(origins)).await?;
         let socket = self.writer.as_ref();
         while let length @ 1.. = (end - *offset) as usize {
@@ -272,9 +257,10 @@ impl<'a, 'socket> Sender<'a, 'socket> {
         }
         let origins = blocks.iter().map(|each| each.origin).collect();
         if let Some(slots) = self.allocate_slots(blocks.len()) {
-            return self.send_shared_batch(origins, move || Ok(slots.write_blocks(&blocks))).await;
+            self.start_shared_batch(origins, move || Ok(slots.write_blocks(&blocks)));
+            return Ok(());
         }
-        self.finish_copies(0).await?;
+        self.finish_copies().await?;
         let mut frame = Vec::new();
         encode_frame(&Reply::Blocks(origins), &mut frame);
         let headers: Vec<_> = blocks.iter().map(|each| encode_header(&each.block)).collect();
