@@ -107,7 +107,7 @@ impl Scheduler {
             }
         }
         if has_capacity(self) {
-            self.repeat_late_requests(now, true);
+            self.repeat_late_requests(now);
         }
     }
 
@@ -273,23 +273,30 @@ impl Scheduler {
         let readers =
             Vec::from_iter(blob.iter_reader_links().map(|(id, it)| (&self.sources[&id], it)));
         let last_word_index = fetch.needed.iter_words().last().map_or(0, |(index, _)| index);
-        // A reader that has the end of the read-ahead is far ahead, and competes for nothing.
+        let is_fast = self.window.is_fast();
+        // A reader that has the end of the read-ahead is far ahead, and competes for nothing. Nor does one
+        // without blocks, but on a slow link its first ones take long.
         let competing_reader_count = readers
             .iter()
             .filter(|(_, link)| link.available.get_word(last_word_index) != u64::MAX)
+            .filter(|(_, link)| !(is_fast && link.available.is_empty()))
             .count();
         let spread = (1 + competing_reader_count * SPREAD_BLOCKS_PER_READER).min(MAX_SPREAD_BLOCKS);
         let mut shared_word = (u32::MAX, 0);
         let is_unshared = |&index: &u32| {
             let word_index = index / u64::BITS;
             if shared_word.0 != word_index {
-                let nearby = readers.iter().filter(|(source, _)| !source.has_fixed_bandwidth());
+                let nearby =
+                    readers.iter().filter(|(it, _)| !it.has_fixed_bandwidth() && !it.is_late());
                 let words = nearby.map(|(_, link)| link.available.get_word(word_index));
                 shared_word = (word_index, words.fold(0, |union, word| union | word));
             }
             shared_word.1 >> (index % u64::BITS) & 1 == 0
         };
-        iter_indexes(unrequested).take(spread).filter(is_unshared).collect()
+        // A random choice passes over the last blocks of a chunk for as long as later ones follow.
+        // On a fast link that outlasts the read-ahead, so the choice spans only the words that it needs.
+        let word_count = if is_fast { spread.div_ceil(u64::BITS as usize) } else { usize::MAX };
+        iter_indexes(unrequested.take(word_count)).take(spread).filter(is_unshared).collect()
     }
 
     pub(super) fn request_blocks(

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use heronfs_proto::read::HolderStatus;
 use heronfs_proto::{BlobId, BootTime, CHUNKS_PER_SEGMENT};
 
 use super::Scheduler;
@@ -21,6 +22,9 @@ const DISK_TIME_WEIGHT: f64 = 2.0;
 /// Another zone costs at most this fraction of the loaded blocks' link time, so that the link does
 /// not idle while a holder of this zone reads its disk.
 const ZONE_SLACK_FRACTION: f64 = 0.25;
+/// A holder that is busy all the time has this many chunks reserved: one that it sends, and one that it
+/// reads. A fast reader reserves over one at each of its holders, although it needs only half of their time.
+const BUSY_HOLDER_CHUNKS: u32 = 2;
 
 pub(super) enum LoadOutcome {
     Started,
@@ -81,7 +85,9 @@ impl Scheduler {
         let chosen_id = if is_shared && !self.window.is_fast() {
             Some(source_id).filter(|&id| is_ready(id) && self.is_holder_idle(id))
         } else if is_shared {
-            find_cheapest(&|id| is_ready(id) && self.is_holder_idle(id))
+            find_cheapest(&|id| {
+                is_ready(id) && (self.is_holder_idle(id) || self.has_spare_time(id))
+            })
         } else if is_ready(source_id) {
             Some(source_id)
         } else if let Some(extra_seconds) = extra_seconds {
@@ -178,6 +184,13 @@ impl Scheduler {
         self.sources[&source_id].status.is_some_and(|status| {
             status.queue_micros == 0 && status.reserved_count < self.chunk_size.block_count()
         })
+    }
+
+    fn has_spare_time(&self, source_id: SourceId) -> bool {
+        let (source, chunk_blocks) = (&self.sources[&source_id], self.chunk_size.block_count());
+        let is_short =
+            |status: HolderStatus| status.reserved_count < BUSY_HOLDER_CHUNKS * chunk_blocks;
+        source.is_holder() && source.status.is_some_and(is_short)
     }
 
     /// Returns the holder that can deliver `blocks` at the lowest cost in seconds, among those that

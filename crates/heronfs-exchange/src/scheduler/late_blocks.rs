@@ -11,10 +11,10 @@ use heronfs_proto::read::ReaderMessage;
 use heronfs_proto::{BlobId, BootTime};
 
 use super::Scheduler;
-use super::blob::{Blob, Load};
+use super::blob::{Blob, Link, Load};
 use super::loads::MAX_PIPELINED_BLOCKS;
 use super::shared_blocks::MIN_SHARING_READERS;
-use super::source::SourceId;
+use super::source::{PendingRequest, SourceId};
 use crate::block::BlockId;
 use crate::block_set::{BlockSet, iter_indexes};
 
@@ -54,38 +54,73 @@ impl Scheduler {
         }
     }
 
-    /// Applies the rule to the oldest and to the last requests of each source. If `is_link_idle`, no
-    /// block has slack.
-    pub(super) fn repeat_late_requests(&mut self, now: BootTime, is_link_idle: bool) {
-        let request_limit = self.window.block_count() + usize::from(!is_link_idle);
-        // On a full link a duplicate displaces another block, so a request must have stalled.
-        let min_age = match is_link_idle {
-            true => self.window.get_late_age() + Duration::from_secs_f64(MARGIN_SECONDS),
-            false => self.window.get_overdue_age() * OVERRUN_FACTOR,
+    /// Applies the rule to the overdue requests. Their blocks become unrequested, and so are the next at the
+    /// other source. A direct request would need a free slot there, which a full link hardly ever leaves.
+    pub(super) fn withdraw_late_requests(&mut self, now: BootTime) {
+        let overdue_age = self.window.get_overdue_age();
+        let is_overdue = |request: &&PendingRequest| now - request.sent_at > overdue_age;
+        let overdue =
+            self.sources.values().flat_map(|it| it.requests.iter().take_while(is_overdue));
+        let is_replaced = |request: &&PendingRequest| {
+            let expected_seconds = ((now - request.sent_at) * OVERRUN_FACTOR).as_secs_f64();
+            let find_alternative = || self.find_punctual_source(now, request.block_id);
+            let slack_seconds = self.get_slack_seconds(request.block_id);
+            choose_replacement(expected_seconds, slack_seconds, find_alternative).is_some()
         };
+        let replaced = overdue.filter(|request| !request.is_superseded).filter(is_replaced);
+        for block_id in Vec::from_iter(replaced.map(|request| request.block_id)) {
+            self.supersede_requests(block_id);
+            let blob = self.blobs.get_mut(&block_id.blob_id).expect("it has another source");
+            blob.requested.remove(block_id.index);
+        }
+    }
+
+    /// Returns the source without an overdue request that would send a block soonest, and that time.
+    fn find_punctual_source(&self, now: BootTime, block_id: BlockId) -> Option<(SourceId, f64)> {
+        let (blob, index) = (self.blobs.get(&block_id.blob_id)?, block_id.index);
+        let is_eligible = |&(source_id, link): &(SourceId, &Link)| {
+            let source = &self.sources[&source_id];
+            let is_own = |load: &Load| load.source_id == source_id && load.blocks.contains(&index);
+            // The other chunks in a holder's memory are claimed, and get no request.
+            let is_claimed =
+                source.is_holder() && self.has_fast_reader(blob) && !blob.loads.iter().any(is_own);
+            link.available.contains(index)
+                && !(source.is_late() || is_claimed || now < source.busy_until)
+        };
+        let links = blob.iter_links(self.chunk_size, index).filter(is_eligible);
+        let times = links.map(|(id, _)| (id, self.estimate_repeat_seconds(id)));
+        times.min_by(|left, right| left.1.total_cmp(&right.1))
+    }
+
+    fn estimate_repeat_seconds(&self, source_id: SourceId) -> f64 {
+        self.sources[&source_id].estimate_queue_seconds(1) * REPEATED_REQUEST_FACTOR
+    }
+
+    /// Applies the rule to the oldest and to the last requests of each source, while the window has
+    /// room. No block has slack then.
+    pub(super) fn repeat_late_requests(&mut self, now: BootTime) {
+        let min_age = self.window.get_late_age() + Duration::from_secs_f64(MARGIN_SECONDS);
         let mut candidates = Vec::new();
-        for (&source_id, source) in self.sources.iter().filter(|(_, it)| !it.requests.is_empty()) {
+        for source in self.sources.values().filter(|source| !source.requests.is_empty()) {
             let live = source.requests.iter().enumerate().filter(|(_, it)| !it.is_superseded);
             let old = live.clone().take_while(|(_, request)| now - request.sent_at > min_age);
             let get_overrun = |sent_at: BootTime| ((now - sent_at) * OVERRUN_FACTOR).as_secs_f64();
-            candidates.extend(old.map(|(_, it)| (get_overrun(it.sent_at), source_id, it.block_id)));
-            if is_link_idle
-                && let Some((UNMOVABLE_REQUEST_COUNT.., last)) = live.clone().next_back()
+            candidates.extend(old.map(|(_, it)| (get_overrun(it.sent_at), it.block_id)));
+            if let Some((UNMOVABLE_REQUEST_COUNT.., last)) = live.clone().next_back()
                 && now - last.sent_at <= min_age
             {
-                candidates.push((source.estimate_queue_seconds(0), source_id, last.block_id));
+                candidates.push((source.estimate_queue_seconds(0), last.block_id));
             }
         }
         candidates.sort_by(|left, right| right.0.total_cmp(&left.0));
-        for (expected_seconds, _, block_id) in candidates {
+        let request_limit = self.window.block_count();
+        for (expected_seconds, block_id) in candidates {
             if self.window_request_count >= request_limit {
                 return;
             }
-            let slack_seconds = if is_link_idle { 0.0 } else { self.get_slack_seconds(block_id) };
-            let replacement = choose_replacement(expected_seconds, slack_seconds, || {
+            let replacement = choose_replacement(expected_seconds, 0.0, || {
                 let source_id = self.choose_alternative(now, block_id)?;
-                let seconds = self.sources[&source_id].estimate_queue_seconds(1);
-                Some((source_id, seconds * REPEATED_REQUEST_FACTOR))
+                Some((source_id, self.estimate_repeat_seconds(source_id)))
             });
             if let Some(source_id) = replacement {
                 let BlockId { blob_id, index } = block_id;

@@ -336,7 +336,7 @@ impl Scheduler {
         }
         self.maintain_loads(now);
         self.check_stalls(now);
-        self.repeat_late_requests(now, false);
+        self.withdraw_late_requests(now);
         self.schedule_all_loads(now);
     }
 

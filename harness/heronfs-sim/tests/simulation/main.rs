@@ -13,6 +13,7 @@ mod leases;
 mod link_shares;
 mod lost_logs;
 mod random_runs;
+mod read_tail;
 mod reads;
 mod reclaim;
 mod replicas;
