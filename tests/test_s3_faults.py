@@ -150,6 +150,8 @@ def test_endpoint_keeps_the_socket_of_an_unread_response(s3, s3_endpoint, prefix
     lines = [f"GET {parts.path} HTTP/1.1", *(f"{name}: {value}" for name, value in headers.items())]
     with socket.socket() as connection:
         connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+        # The endpoint queues almost nothing for a client with its own address.
+        connection.bind(("127.0.0.2", 0))
         connection.connect((parts.hostname, parts.port))
         connection.sendall("\r\n".join([*lines, "", ""]).encode())
         assert connection.recv(12) == b"HTTP/1.1 200"

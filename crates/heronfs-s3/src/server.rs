@@ -1,5 +1,6 @@
 //! The HTTP and HTTPS server.
 
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::Arc;
@@ -80,9 +81,20 @@ pub fn load_tls_config(certificate_path: &Path, key_path: &Path) -> Result<Serve
         .with_single_cert(chain, key)?)
 }
 
+/// The kernel connects to an address of its own from that address, and to all of 127/8 from 127.0.0.1.
+fn is_same_host(local: SocketAddr, remote: SocketAddr) -> bool {
+    remote.ip() == local.ip() || remote.ip().to_canonical() == Ipv4Addr::LOCALHOST
+}
+
 fn configure_socket(stream: &TcpStream, send_timeout: Duration) -> std::io::Result<()> {
     let socket = SockRef::from(stream);
     socket.set_tcp_nodelay(true)?;
+    if is_same_host(stream.local_addr()?, stream.peer_addr()?) {
+        // Unsent bytes would be transmitted by the client's own `recv`, and its one thread is the limit.
+        // Pacing, as by BBR, would then idle the connection. Every user may select Reno, unless the
+        // administrator has removed it. `journal/s3-reads.md` has the rates.
+        let _ = socket.set_tcp_congestion(b"reno").and_then(|()| socket.set_tcp_notsent_lowat(1));
+    }
     socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(IDLE_TIMEOUT))?;
     // This also ends a connection whose client answers probes, but reads nothing of its response.
     socket.set_tcp_user_timeout(Some(send_timeout))
@@ -234,6 +246,17 @@ mod tests {
     use tokio::io::AsyncWriteExt;
 
     use super::*;
+
+    #[tokio::test]
+    async fn only_a_client_on_this_host_gets_an_empty_send_queue() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let _client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (stream, _) = listener.accept().await.unwrap();
+        configure_socket(&stream, IDLE_TIMEOUT).unwrap();
+        assert_eq!(SockRef::from(&stream).tcp_notsent_lowat().unwrap(), 1);
+        let [local, other] = [1, 2].map(|host| SocketAddr::from(([192, 0, 2, host], 80)));
+        assert!(is_same_host(local, local) && !is_same_host(local, other));
+    }
 
     #[tokio::test]
     async fn response_that_the_client_does_not_read_times_out() {
