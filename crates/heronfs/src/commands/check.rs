@@ -4,6 +4,7 @@ use anyhow::{Context as _, ensure};
 use futures::StreamExt;
 use heronfs_client::{Client, CopyCounter, Error, has_same_content};
 use serde_json::json;
+use tokio::sync::Semaphore;
 
 use super::sync::TreeArguments;
 use crate::context::Context;
@@ -15,6 +16,9 @@ use crate::transfer::{
 use crate::tree::{
     Location, Node, Pair, REMOTE_PREFIX, Root, WalkOptions, compare_content, stream_pairs,
 };
+
+/// This many files wait for the count of their copies for each that is open, so the counts fill batches.
+const PENDING_FILE_FACTOR: usize = 8;
 
 /// The index has the hashes of a file also after its chunks are lost.
 async fn require_copies(counter: &CopyCounter, nodes: [&Node; 2]) -> Result<(), Error> {
@@ -32,6 +36,7 @@ async fn require_copies(counter: &CopyCounter, nodes: [&Node; 2]) -> Result<(), 
 async fn find_difference(
     client: &Client,
     counter: &CopyCounter,
+    file_permits: &Semaphore,
     roots: [&Root; 2],
     pair: &Pair,
 ) -> anyhow::Result<Option<&'static str>> {
@@ -39,7 +44,9 @@ async fn find_difference(
         return Ok(Some(if pair.source.is_some() { "missing" } else { "extra" }));
     };
     let compare_files = async {
+        let permit = file_permits.acquire().await;
         let is_equal = compare_content(client, roots, &pair.key, [source, destination]).await?;
+        drop(permit);
         if is_equal {
             require_copies(counter, [source, destination]).await?;
         }
@@ -72,14 +79,16 @@ pub async fn run(arguments: TreeArguments, context: &Context) -> anyhow::Result<
     client.expect_single_pass();
     let roots = [&source.open_tree(client).await?, &destination.open_tree(client).await?];
     let counter = &client.create_copy_counter().await;
+    let file_permits = &Semaphore::new(compute_concurrency());
     let options = WalkOptions { excluded: exclude.into(), includes_extra_entries: true };
     let (pairs, walk) = stream_pairs(client, roots[0].clone(), Some(roots[1].clone()), options);
     let differences = pairs.map(async |pair| {
         let pair = pair?;
-        anyhow::Ok((find_difference(client, counter, roots, &pair).await?, pair.key))
+        anyhow::Ok((find_difference(client, counter, file_permits, roots, &pair).await?, pair.key))
     });
     let (mut output, mut difference_count) = (context.open_output(), 0u64);
-    let outcomes = differences.buffered(compute_concurrency()).map(|result| match result? {
+    let differences = differences.buffered(PENDING_FILE_FACTOR * compute_concurrency());
+    let outcomes = differences.map(|result| match result? {
         (None, key) if !key.is_directory() => Ok(ItemOutcome::Skipped),
         (None, _) => Ok(ItemOutcome::Directory),
         (Some(difference), key) => {

@@ -3,6 +3,8 @@
 //! Segments that are adjacent on the ring have common holders, so each group of them takes one query
 //! of the index, and one call to each holder.
 
+mod batches;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,6 +22,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
+use self::batches::Batches;
 use crate::admin::PEER_TIMEOUT;
 use crate::error::expect_reply;
 use crate::sequence::{list_file_chunks, select_equal_copies};
@@ -86,6 +89,7 @@ struct SharedState {
     silent_peers: Mutex<BTreeSet<Contact>>,
     /// One permit for each chunk that a holder may be reading.
     read_permits: Mutex<BTreeMap<Contact, Arc<Semaphore>>>,
+    batches: Mutex<Batches>,
 }
 
 impl CopyCounter {
@@ -103,6 +107,7 @@ impl CopyCounter {
             segment_permits: Semaphore::new(max_segment_count),
             silent_peers: Mutex::default(),
             read_permits: Mutex::default(),
+            batches: Mutex::default(),
         }))
     }
 
@@ -124,6 +129,13 @@ impl CopyCounter {
     async fn count_copies_up_to(&self, entry: &Entry, max_count: usize) -> Result<usize> {
         let chunks = list_file_chunks(self.client().parameters().chunk_size, entry);
         let segments = BTreeMap::from_iter(chunks.into_iter().map(|(id, it)| (id, it.chunks)));
+        if let [(&segment_id, &chunks)] = Vec::from_iter(&segments)[..]
+            && chunks.count_ones() == 1
+            && let copies = self.find_copies_in_batch(segment_id, chunks).await?
+            && has_copy_count(&copies, segment_id, chunks, max_count)
+        {
+            return Ok(max_count);
+        }
         let copies = Box::pin(self.find_copies(&segments, max_count)).await?;
         let count_chunk_copies = |chunk_id: ChunkId| {
             let holders = copies.get(&chunk_id.segment_id()).into_iter().flatten();
@@ -185,7 +197,9 @@ impl CopyCounter {
         let mut hashes = self.fetch_hashes(&group).await?;
         let mut copies = ConfirmedCopies::new();
         for round in 0..MAX_ROUND_COUNT {
-            let retry_count = if round == 0 { 1 } else { EVERY_SEED_RETRY_COUNT };
+            // Without a minimum, the caller repeats the search if the first view has hidden a holder.
+            let retry_count =
+                if round == 0 { (min_count > 0).into() } else { EVERY_SEED_RETRY_COUNT };
             let failed_holders = self.ask_holders(&hashes, retry_count, &mut copies).await?;
             for &(segment_id, chunks) in &group {
                 if has_copy_count(&copies, segment_id, chunks, min_count) {
@@ -243,6 +257,7 @@ impl CopyCounter {
         retry_count: u32,
         copies: &mut ConfirmedCopies,
     ) -> Result<Vec<Contact>> {
+        tracing::debug!(segment_count = hashes.len(), retry_count, "asking holders");
         let lookups = hashes.keys().map(|&id| self.client().look_up_holders(id, retry_count));
         let mut questions = BTreeMap::<Contact, Vec<_>>::new();
         for ((&segment_id, hashes), holders) in hashes.iter().zip(try_join_all(lookups).await?) {
