@@ -9,7 +9,7 @@ use memmap2::{Advice, MmapMut};
 
 use crate::buffer_pool::Buffer;
 
-const HUGE_PAGE_BYTES: usize = 2 << 20;
+pub(crate) const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 /// Bytes with arbitrary content that start at a huge page. The default is empty.
 #[derive(Default)]

@@ -6,8 +6,7 @@ use std::io::{self, IoSliceMut};
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 
-use bytes::Bytes;
-use memmap2::{MmapOptions, MmapRaw, UncheckedAdvice};
+use memmap2::{MmapOptions, MmapRaw};
 use rustix::fs::{Advice, OFlags, fadvise, fcntl_getfl, fcntl_setfl};
 use rustix::io::{Errno, ReadWriteFlags, pread, preadv2};
 
@@ -104,30 +103,4 @@ pub fn start_write_back(file: &File, range: Range<u64>) {
     let (offset, length) = (range.start.cast_signed(), (range.end - range.start).cast_signed());
     // SAFETY: the call takes no pointers, and `file` keeps the descriptor open.
     unsafe { libc::sync_file_range(file.as_raw_fd(), offset, length, libc::SYNC_FILE_RANGE_WRITE) };
-}
-
-/// A file on tmpfs that several threads can fill at once. `write` holds the lock of the inode while it
-/// allocates pages, and a page fault does not.
-pub struct MappedFile(MmapRaw);
-
-impl MappedFile {
-    /// Maps `file`, which must have no name, so that no other process can shorten it.
-    pub fn new(file: &File) -> io::Result<Self> {
-        MmapRaw::map_raw(file).map(Self)
-    }
-
-    /// Copies `blocks` to `offset`. Concurrent calls must not overlap. On a full file system this fails.
-    pub fn write_blocks(&self, mut offset: usize, blocks: &[Bytes]) -> io::Result<()> {
-        let (start, length) = (offset, blocks.iter().map(Bytes::len).sum());
-        assert!(start + length <= self.0.len(), "{length} bytes at {start} exceed the mapping");
-        self.0.advise_range(memmap2::Advice::PopulateWrite, start, length)?;
-        for block in blocks {
-            // SAFETY: the range is within the mapping, no reference to it exists, and tmpfs keeps
-            // the pages that it has allocated.
-            unsafe { self.0.as_mut_ptr().add(offset).copy_from(block.as_ptr(), block.len()) };
-            offset += block.len();
-        }
-        // SAFETY: for a shared mapping, this only removes the page table entries.
-        unsafe { self.0.unchecked_advise_range(UncheckedAdvice::DontNeed, start, length) }
-    }
 }

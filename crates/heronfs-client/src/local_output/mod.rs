@@ -1,14 +1,21 @@
-//! The local files that downloads write. Every function blocks.
+//! The local files that downloads write. Every synchronous function blocks.
 
+mod bulk_writer;
 mod destination;
 mod directory;
 
 use std::fs::File;
 use std::io::{self, IoSlice, Write};
 
+pub use bulk_writer::BulkWriter;
 use bytes::Bytes;
 pub use destination::{Destination, get_parent};
 pub use directory::{LocalDirectory, StagedFile};
+
+/// Returns the total length of `blocks`.
+pub fn count_bytes(blocks: &[Bytes]) -> u64 {
+    blocks.iter().map(|block| block.len() as u64).sum()
+}
 
 /// Writes all of `blocks` with as few system calls as possible.
 pub fn write_blocks(mut file: &File, blocks: &[Bytes]) -> io::Result<()> {

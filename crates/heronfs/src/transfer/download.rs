@@ -5,6 +5,7 @@ use std::io;
 use std::path::Path;
 
 use anyhow::Context as _;
+use heronfs_client::local_output::BulkWriter;
 pub use heronfs_client::local_output::write_blocks;
 use heronfs_client::{Client, OpenOptions, PERMISSION_BITS};
 use heronfs_proto::index::{Entry, EntryKind};
@@ -12,7 +13,7 @@ use heronfs_proto::path::RemotePath;
 use tokio::task::spawn_blocking;
 
 use super::LocalDirectory;
-use super::parallel_copy::{WRITEBACK_BYTES, copy_content_in_parallel};
+use super::parallel_copy::copy_content_in_parallel;
 
 /// Runs `operation`, which writes `local`, on a blocking thread.
 pub(super) async fn write_locally<T: Send + 'static>(
@@ -59,7 +60,7 @@ pub async fn download_file(
     }
     let (mode, modified) = (entry.mode & PERMISSION_BITS, entry.modified);
     let (staged, file) = write_locally(local, move || directory.stage_file(mode)).await?;
-    let file = match staged.is_anonymous() && entry.size > WRITEBACK_BYTES {
+    let file = match BulkWriter::is_suitable(&staged, entry.size) {
         true => Box::pin(copy_content_in_parallel(client, remote, entry, file, local)).await?,
         false => copy_content(client, remote, entry, file, local).await?,
     };
