@@ -2,12 +2,15 @@
 
 use std::fs::{self, Permissions};
 use std::io;
+use std::mem;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use heronfs_client::local_output::{
-    Destination, LocalDirectory, StagedFile, get_parent, write_blocks,
+    BulkWriter, Destination, LocalDirectory, StagedFile, count_bytes, get_parent, write_blocks,
 };
 use heronfs_client::{Error, File, PERMISSION_BITS, ReadStream, RemotePath, Result};
 use parking_lot::Mutex;
@@ -20,6 +23,8 @@ use crate::runtime::{ProcessLocal, RUNTIME};
 /// The read-ahead of one stream needs about this much memory.
 const STREAM_BYTES: u64 = 16 << 20;
 const MAX_TOTAL_STREAM_BYTES: usize = 256 << 20;
+/// A step of a large download continues for this long, because each one waits for the GIL.
+const STEP_DURATION: Duration = Duration::from_millis(50);
 
 /// Bounds the memory of the downloads, and of the copies between volumes, of one client.
 #[derive(Clone)]
@@ -37,10 +42,16 @@ impl StreamBudget {
     }
 }
 
+enum Writer {
+    Sequential(fs::File),
+    /// With the offset of the next batch.
+    Bulk(BulkWriter, u64),
+}
+
 /// The local file of a download.
 struct Output {
     path: PathBuf,
-    file: fs::File,
+    writer: Writer,
     /// `None` for a device or a pipe, which is written in place.
     staged: Option<(LocalDirectory, StagedFile)>,
 }
@@ -49,7 +60,9 @@ impl Output {
     /// A new file gets `mode` less the umask, and a replaced file keeps its mode. This blocks.
     fn create(path: PathBuf, mode: u32) -> io::Result<Self> {
         let path = match Destination::resolve(&path)? {
-            Destination::Stream(file) => return Ok(Self { path, file, staged: None }),
+            Destination::Stream(file) => {
+                return Ok(Self { path, writer: Writer::Sequential(file), staged: None });
+            }
             Destination::Path(path) => path,
         };
         let replaced_mode = match path.metadata() {
@@ -62,11 +75,47 @@ impl Output {
         if let Some(mode) = replaced_mode {
             file.set_permissions(Permissions::from_mode(mode))?;
         }
-        Ok(Self { path, file, staged: Some((directory, staged)) })
+        Ok(Self { path, writer: Writer::Sequential(file), staged: Some((directory, staged)) })
+    }
+
+    async fn open(path: PathBuf, mode: u32, size: u64) -> Result<Self> {
+        let Self { path, writer, staged } =
+            write_locally(&path.clone(), move || Self::create(path, mode)).await?;
+        let is_bulk = staged.as_ref().is_some_and(|(_, it)| BulkWriter::is_suitable(it, size));
+        let writer = match writer {
+            Writer::Sequential(file) if is_bulk => {
+                let result = BulkWriter::new(file, size).await;
+                Writer::Bulk(result.map_err(|cause| build_write_error(&path, cause))?, 0)
+            }
+            writer => writer,
+        };
+        Ok(Self { path, writer, staged })
+    }
+
+    async fn append_batch(mut self, blocks: Vec<Bytes>) -> Result<Self> {
+        self.writer = match self.writer {
+            Writer::Sequential(file) => {
+                let write = move || write_blocks(&file, &blocks).map(|()| file);
+                Writer::Sequential(write_locally(&self.path, write).await?)
+            }
+            Writer::Bulk(mut writer, offset) => {
+                let end = offset + count_bytes(&blocks);
+                let result = writer.write_batch(offset, blocks).await;
+                result.map_err(|cause| build_write_error(&self.path, cause))?;
+                Writer::Bulk(writer, end)
+            }
+        };
+        Ok(self)
     }
 
     async fn publish(self) -> Result<()> {
-        let Self { path, file, staged: Some((directory, staged)) } = self else { return Ok(()) };
+        let Self { path, writer, staged: Some((directory, staged)) } = self else { return Ok(()) };
+        let file = match writer {
+            Writer::Sequential(file) => file,
+            Writer::Bulk(writer, _) => {
+                writer.finish().await.map_err(|cause| build_write_error(&path, cause))?
+            }
+        };
         let file = write_locally(&path, move || file.sync_data().map(|()| file)).await?;
         // A blocking thread would outlive a cancellation, and could replace a later file.
         let result = staged.publish(&file, path.file_name().unwrap_or_default());
@@ -96,7 +145,7 @@ struct Transfer {
 
 #[derive(IntoPyObject)]
 enum Batch {
-    WrittenLength(usize),
+    WrittenLength(u64),
     Content(Vec<u8>),
 }
 
@@ -119,9 +168,7 @@ impl Download {
     ) -> Result<Self> {
         let (size, mode) = (file.entry().size, file.entry().mode & PERMISSION_BITS);
         let output = match local_path {
-            Some(path) => {
-                Some(write_locally(&path.clone(), move || Output::create(path, mode)).await?)
-            }
+            Some(path) => Some(Output::open(path, mode, size).await?),
             None => None,
         };
         let stream = file.allow_retained().read_range(0..size);
@@ -138,18 +185,25 @@ impl Download {
             let transfer = shared.lock().take();
             let mut transfer =
                 transfer.ok_or_else(|| Error::InvalidArgument("the download has ended".into()))?;
-            let blocks = transfer.stream.next_batch().await?;
+            let mut blocks = transfer.stream.next_batch().await?;
             let batch = match transfer.output.take() {
                 None if blocks.is_empty() => return Ok(Batch::WrittenLength(0)),
                 Some(output) if blocks.is_empty() => {
                     return output.publish().await.map(|()| Batch::WrittenLength(0));
                 }
                 None => Batch::Content(blocks.concat()),
-                Some(Output { path, file, staged }) => {
-                    let length = blocks.iter().map(|block| block.len()).sum();
-                    let write = move || write_blocks(&file, &blocks).map(|()| file);
-                    let file = write_locally(&path, write).await?;
-                    transfer.output = Some(Output { path, file, staged });
+                Some(mut output) => {
+                    let (started_at, mut length) = (Instant::now(), 0);
+                    while !blocks.is_empty() {
+                        length += count_bytes(&blocks);
+                        output = output.append_batch(mem::take(&mut blocks)).await?;
+                        if matches!(output.writer, Writer::Bulk(..))
+                            && started_at.elapsed() < STEP_DURATION
+                        {
+                            blocks = transfer.stream.next_batch().await?;
+                        }
+                    }
+                    transfer.output = Some(output);
                     Batch::WrittenLength(length)
                 }
             };

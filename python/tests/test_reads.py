@@ -211,6 +211,24 @@ def test_download_keeps_the_mode_of_the_file_that_it_replaces(fs, path, tmp_path
     assert (destination.read_bytes(), destination.stat().st_mode) == (b"content", 0o100600)
 
 
+def test_download_onto_a_directory_raises_the_error_of_open(fs, path, tmp_path):
+    fs.pipe_file(path, b"content")
+    with pytest.raises(IsADirectoryError) as failure:
+        fs.get_file(path, tmp_path)
+    assert failure.value.filename == str(tmp_path)
+
+
+def test_large_download_is_right_on_tmpfs_and_on_a_disk(fs, path, tmp_path):
+    content = os.urandom((40 << 20) + 5)
+    fs.pipe_file(path, content)
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        for destination in (Path(directory, "file"), tmp_path / "file"):
+            callback = fsspec.Callback()
+            fs.get_file(path, destination, callback=callback)
+            is_equal = destination.read_bytes() == content
+            assert is_equal and callback.value == len(content)
+
+
 def test_download_reaches_a_pipe_through_its_descriptor_path(fs, path):
     fs.pipe_file(path, b"content")
     reader, writer = os.pipe()

@@ -331,6 +331,11 @@ class HeronFileSystem(BulkFileSystem):
             download = await run_operation(start)
         except IsADirectoryError:
             return os.makedirs(lpath, exist_ok=True)
+        except OSError as error:
+            # The native module reserves this number for a remote path.
+            if error.errno == errno.EIO and local_path and os.path.isdir(local_path):
+                raise OSError(errno.EISDIR, os.strerror(errno.EISDIR), local_path) from error
+            raise
         with closing(download):
             callback.set_size(download.size)
             while batch := await run_operation(download.transfer_batch()):
