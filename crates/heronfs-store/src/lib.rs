@@ -11,6 +11,7 @@
 //! | `segments.log` | Opaque metadata of each segment. |
 
 mod chunk_file;
+mod direct_write;
 mod error;
 mod files;
 mod health;

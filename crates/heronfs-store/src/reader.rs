@@ -23,7 +23,7 @@ const MIN_DIRECT_BYTES: usize = 1 << 20;
 /// The trailer is read together with the blocks if at most this many bytes are between them.
 const MAX_GAP_BYTES: usize = 256 << 10;
 /// A multiple of the logical block size of every disk.
-const DIRECT_ALIGNMENT: usize = 4096;
+pub(crate) const DIRECT_ALIGNMENT: usize = 4096;
 
 static READ_BUFFERS: BufferPool<HugePageBuffer, { 16 << 20 }> = BufferPool::new();
 

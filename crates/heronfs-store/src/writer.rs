@@ -1,7 +1,6 @@
 //! Writing chunks durably.
 
 use std::fs::{self, File};
-use std::io::{self, IoSlice, Write};
 use std::path::PathBuf;
 
 use bytes::Bytes;
@@ -11,6 +10,7 @@ use heronfs_proto::{BLOCK_BYTES, ChunkId, Hash};
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 
 use crate::chunk_file::Trailer;
+use crate::direct_write::write_pieces;
 use crate::error::IoContext;
 use crate::files::{open_private_file, remove_optional_file, sync_directory};
 use crate::store::get_footprint;
@@ -165,10 +165,9 @@ impl Store {
             (self.chunk_size(), partial.length, partial.chunk_hash);
         let trailer =
             encode_record(&Trailer { chunk_id, chunk_size, length, chunk_hash, block_hashes });
-        let mut slices = Vec::from_iter(pieces.iter().map(|piece| IoSlice::new(piece.as_ref())));
-        slices.push(IoSlice::new(&trailer));
+        let pieces = Vec::from_iter(pieces.iter().map(AsRef::as_ref).chain([&trailer[..]]));
 
-        let mut file = match is_alone.then(|| self.take_spare_file(chunk_id, length)).flatten() {
+        let file = match is_alone.then(|| self.take_spare_file(chunk_id, length)).flatten() {
             Some((path, file)) => {
                 (partial.path, partial.is_spare) = (path, true);
                 file
@@ -180,7 +179,7 @@ impl Store {
             let _ =
                 fallocate(&file, FallocateFlags::empty(), 0, (byte_count + trailer.len()) as u64);
         }
-        write_slices(&mut file, &mut slices).with_context("write", &partial.path)?;
+        write_pieces(&file, &pieces).with_context("write", &partial.path)?;
         Ok((partial, file))
     }
 
@@ -197,19 +196,6 @@ impl Store {
         let error = StoreError::InvalidLength { chunk_id, length: length as u64, max_length };
         if is_valid { Ok(length as u32) } else { Err(error) }
     }
-}
-
-/// One large write lets the file system allocate large folios and extents.
-fn write_slices(file: &mut File, mut slices: &mut [IoSlice<'_>]) -> io::Result<()> {
-    while !slices.is_empty() {
-        match file.write_vectored(slices) {
-            Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
-            Ok(byte_count) => IoSlice::advance_slices(&mut slices, byte_count),
-            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-            Err(error) => return Err(error),
-        }
-    }
-    Ok(())
 }
 
 impl Drop for PartialChunk<'_> {

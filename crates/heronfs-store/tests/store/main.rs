@@ -1,6 +1,7 @@
 //! Tests of the store on a real file system.
 
 mod chunks;
+mod direct_writes;
 mod durability;
 mod health;
 mod metadata;
