@@ -227,6 +227,7 @@ impl ReplicaControl {
             }
             ReplicaInput::CompareSegment(segment_id) => self.request_comparison(segment_id),
             ReplicaInput::ContentConfirmed(segment_id, chunks) => {
+                self.publisher.expedite_change(now, (segment_id.ring_key(), segment_id));
                 self.suspect_content.confirm_uploads(segment_id, chunks)
             }
             ReplicaInput::CheckEpoch(group) => {

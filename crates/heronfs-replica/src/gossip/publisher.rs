@@ -5,7 +5,9 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use heronfs_proto::replica::{PageId, ReplicaBody, SegmentState, StreamDigest, Update};
+use heronfs_proto::replica::{
+    PageId, ReplicaBody, SegmentFlags, SegmentState, StreamDigest, Update,
+};
 use heronfs_proto::ring::PeerInfo;
 use heronfs_proto::{BlobId, BootTime, Contact, PeerId, RingKey, SegmentId, VolumeId};
 
@@ -24,8 +26,8 @@ const MAX_STREAM_COUNT: usize = 4096;
 const BATCH_DELAY: Duration = Duration::from_millis(2);
 const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(50);
 /// The progress of a pull waits longer, because subscribers already count on its result. So does an
-/// upload until its last chunk is stored, so that a short one causes a single update. No member
-/// pulls for a filling segment within twice this time.
+/// upload until its last chunk is stored, so that a short one causes a single update, and a long one
+/// until its writer confirms it. No member pulls for a filling segment within twice this time.
 const PROGRESS_BATCH_DELAY: Duration = Duration::from_millis(500);
 /// A stream that has been idle for one such interval gets a digest, which reveals a lost last update.
 const TICK_INTERVAL: Duration = Duration::from_secs(3);
@@ -266,15 +268,27 @@ impl Publisher {
             && state.flags == previous.flags
             && keeps_counts
             && state.held > previous.held;
-        let deadline = if is_only_progress || state.flags.is_uploading {
+        let is_uploading = state.flags.is_uploading || is_upload_pause(entry.1, previous, state);
+        let deadline = if is_only_progress || is_uploading {
             now + PROGRESS_BATCH_DELAY
         } else {
-            (now + BATCH_DELAY).max(self.last_batch_time + MIN_BATCH_INTERVAL)
+            self.compute_next_batch_time(now)
         };
         // A subscriber that hears late of a copy or a claim makes a surplus copy meanwhile.
         let extra_interval =
             if keeps_counts && !is_contested { self.extra_interval } else { Duration::ZERO };
         self.batch_deadline.schedule(deadline.max(self.last_batch_time + extra_interval));
+    }
+
+    /// Sends a queued change of `entry` with the next batch, because a commit and its readers follow.
+    pub fn expedite_change(&mut self, now: BootTime, entry: (RingKey, SegmentId)) {
+        if self.changes.contains_key(&entry) {
+            self.batch_deadline.schedule(self.compute_next_batch_time(now));
+        }
+    }
+
+    fn compute_next_batch_time(&self, now: BootTime) -> BootTime {
+        (now + BATCH_DELAY).max(self.last_batch_time + MIN_BATCH_INTERVAL)
     }
 
     /// Tells every subscriber that the local claims are still valid.
@@ -399,6 +413,19 @@ impl Publisher {
         let deadlines = [self.batch_deadline.0, self.tick_deadline.0].into_iter().flatten();
         deadlines.fold(self.next_digest_time, BootTime::min)
     }
+}
+
+/// Returns whether `state` differs from the published `previous` only by further uploaded chunks, and the
+/// segment has room for more. A striped upload pauses after each chunk, while the other chains get theirs.
+fn is_upload_pause(segment_id: SegmentId, previous: SegmentState, state: SegmentState) -> bool {
+    let flags = SegmentFlags { is_uploading: false, ..previous.flags };
+    !segment_id.blob_id.is_packed()
+        && previous.held != 0
+        && flags.is_filling
+        && (previous.pulling == 0 || previous.flags.is_uploading)
+        && state == SegmentState { held: state.held | previous.held, pulling: 0, flags, ..previous }
+        && state.held.leading_zeros() > 0
+        && state.held > previous.held
 }
 
 fn list_states(

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use heronfs_proto::replica::ReplicaBody;
+use heronfs_replica::ReplicaInput;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -29,6 +30,27 @@ fn burst_of_small_files_is_sent_in_batches() {
     cluster.advance_time(seconds(30));
     assert!(cluster.message_count < 8 * 7 * 10, "{} messages", cluster.message_count);
     assert_eq!(cluster.look_up_holders(create_segment_id(2999)).len(), 6);
+    assert_eq!(cluster.pull_count, 0);
+}
+
+#[test]
+fn upload_that_pauses_after_each_chunk_is_sent_in_batches_and_at_its_confirmation() {
+    let (mut cluster, segment_id) = (Cluster::new(2, 8), create_segment_id(2));
+    cluster.start_all();
+    cluster.advance_time(seconds(1));
+    cluster.message_count = 0;
+    let (holders, chunks) = (cluster.list_placement(segment_id)[..6].to_vec(), (1 << 40) - 1);
+    for chunk_id in segment_id.list_chunks(chunks) {
+        cluster.advance_time(Duration::from_millis(60));
+        holders.iter().for_each(|&index| cluster.upload_chunk(index, chunk_id));
+    }
+    assert!(cluster.message_count <= 6 * 7 * 6, "{} messages", cluster.message_count);
+
+    cluster.message_count = 0;
+    cluster.deliver(holders[0], ReplicaInput::ContentConfirmed(segment_id, chunks));
+    cluster.advance_time(Duration::from_millis(60));
+    assert_eq!(cluster.message_count, 7);
+    cluster.advance_time(seconds(30));
     assert_eq!(cluster.pull_count, 0);
 }
 
