@@ -2,7 +2,7 @@
 //! decides whether a block is late.
 //!
 //! Time is counted in the blocks that have arrived for the stream, so it passes at the link's rate.
-//! A block is due when the memory would otherwise be full, or when the consumer needs it to end with
+//! A block is due before the window would be full, or when the consumer needs it to end with
 //! the link. It is due earlier if its segment's holders need the time for the blocks after it. A segment
 //! with few holders is therefore fetched long before its turn, and one with enough of them is not.
 
@@ -15,16 +15,20 @@ use super::fetch::Fetch;
 use super::stream::Stream;
 use crate::block_set::iter_indexes;
 
-/// A block is due when this fraction of the stream's memory has arrived after its position.
+/// A block is due when this fraction of the stream's window has arrived after its position. The last
+/// block of a segment that is short of time has this fraction of the stream's memory.
 const MEMORY_FRACTION: f64 = 0.75;
-/// Unless its segment is short of time, a block is due at this multiple of the delay at which it is
-/// late, so that little of the memory is used.
-const ORDER_DELAY_FACTOR: f64 = 1.5;
 /// Holders idle between loads, and one can fail, so a segment is given this multiple of their time.
+/// A full fast link already makes them seem slower, so its blocks are late only without that reserve.
 const SEGMENT_TIME_FACTOR: f64 = 1.5;
-/// The bounds on the consumer's time for a block, relative to the link's. Only a fast link
-/// needs less than the highest, to keep several segments in progress until the end.
-const CONSUMER_RATIOS: (f64, f64) = (0.1, 0.4);
+/// The bounds on the consumer's time for a block, relative to the link's. Only a fast link measures it,
+/// because that has several segments in progress until the end.
+const CONSUMER_RATIOS: (f64, f64) = (0.1, 0.9);
+const DEFAULT_CONSUMER_RATIO: f64 = 0.4;
+/// The cost of a source grows with this power of its spare time, and with the higher one on a fast link.
+/// That has twice the holders that it needs, whose varying latencies would otherwise decide the order.
+const COST_EXPONENT: i32 = 2;
+const FAST_COST_EXPONENT: i32 = 3;
 /// A source is expected to carry at most this share of the link.
 const MAX_SOURCE_SHARE: f64 = 0.5;
 
@@ -37,7 +41,11 @@ pub(super) struct Deadlines {
     block_seconds: f64,
     block_count: f64,
     chunk_block_count: f64,
+    /// The delay of a block's own deadline, and the longest that the memory allows.
+    order_delay: f64,
     max_delay: f64,
+    segment_time_factor: f64,
+    is_fast: bool,
     /// The fraction of the link's time for the later blocks that the consumer does not need for them.
     spare_fraction: f64,
     /// A block is late at this delay, even if the memory would allow more.
@@ -57,8 +65,7 @@ impl Deadlines {
 
     /// Returns the deadline of the block at `index` of `fetch`, which is in `segment`.
     pub fn get_deadline(&self, fetch: &Fetch, segment: &Segment, index: u32) -> f64 {
-        let max_delay = self.max_delay.min(self.late_delay * ORDER_DELAY_FACTOR);
-        let own_deadline = self.get_position_deadline(fetch.get_position(index), max_delay);
+        let own_deadline = self.get_position_deadline(fetch.get_position(index), self.order_delay);
         own_deadline.min(self.get_segment_deadline(fetch, segment, index))
     }
 
@@ -71,14 +78,15 @@ impl Deadlines {
     fn get_segment_deadline(&self, fetch: &Fetch, segment: &Segment, index: u32) -> f64 {
         let later_count = fetch.count_later_pieces(index) as f64 * self.chunk_block_count;
         let later_time =
-            later_count * segment.block_seconds * SEGMENT_TIME_FACTOR / self.block_seconds;
+            later_count * segment.block_seconds * self.segment_time_factor / self.block_seconds;
         self.get_position_deadline(fetch.get_end_position(), self.max_delay.max(self.late_delay))
             - later_time
     }
 
     /// Returns the time until the block at `index` of `fetch` is late.
     pub fn get_slack_seconds(&self, fetch: &Fetch, segment: &Segment, index: u32) -> f64 {
-        let latest = Self { spare_fraction: 1.0, ..*self };
+        let segment_time_factor = if self.is_fast { 1.0 } else { self.segment_time_factor };
+        let latest = Self { spare_fraction: 1.0, segment_time_factor, ..*self };
         let own_deadline = latest.get_position_deadline(fetch.get_position(index), self.late_delay);
         let deadline = own_deadline.min(latest.get_segment_deadline(fetch, segment, index));
         (deadline - self.clock).max(0.0) * self.block_seconds
@@ -106,7 +114,11 @@ impl Deadlines {
             let time = f64::from(block_count).max(self.min_block_count) * self.source_block_time;
             utilization = utilization.max(time / (deadline - self.clock).max(1.0));
         }
-        utilization.recip().max(1.0).powi(2)
+        utilization.recip().max(1.0).powi(if self.is_fast {
+            FAST_COST_EXPONENT
+        } else {
+            COST_EXPONENT
+        })
     }
 }
 
@@ -115,8 +127,9 @@ impl Scheduler {
         let block_seconds = self.get_stream_block_seconds();
         let (min_ratio, max_ratio) = CONSUMER_RATIOS;
         let consumer_ratio = (stream.get_consume_seconds().filter(|_| self.window.is_fast()))
-            .map_or(max_ratio, |it| it / block_seconds);
+            .map_or(DEFAULT_CONSUMER_RATIO, |it| it / block_seconds);
         let memory_count = self.get_memory_count(stream) as f64;
+        let window_count = self.budget.get_window_count() as f64;
         let chunk_block_count = self.chunk_size.block_count();
         let load_count = f64::from(self.count_load_blocks(chunk_block_count));
         let holder_block_time = self.window.holders.get_block_seconds() / block_seconds;
@@ -125,9 +138,12 @@ impl Scheduler {
             block_seconds,
             block_count: stream.block_count as f64,
             chunk_block_count: chunk_block_count.into(),
+            order_delay: memory_count.min(window_count) * MEMORY_FRACTION,
             max_delay: memory_count * MEMORY_FRACTION,
+            segment_time_factor: SEGMENT_TIME_FACTOR,
+            is_fast: self.window.is_fast(),
             spare_fraction: 1.0 - consumer_ratio.clamp(min_ratio, max_ratio),
-            late_delay: memory_count.min(self.budget.get_window_count() as f64 + load_count),
+            late_delay: memory_count.min(window_count + load_count),
             min_block_count: f64::from(chunk_block_count)
                 * (1.0 - MIN_DEEP_HOLDERS / holder_block_time).max(0.0),
             source_block_time: holder_block_time.max(MAX_SOURCE_SHARE.recip()),
