@@ -19,6 +19,11 @@ const MAX_BLOCKS: f64 = 2048.0;
 /// through a swarm. Its lower bound is above the scheduling delays of a busy host.
 const TARGET_QUEUE_BLOCKS: f64 = 4.0;
 const TARGET_QUEUE_SECONDS: (f64, f64) = (0.004, 0.010);
+/// The queue of a fast link is the round trip of every connection, and limits a holder to its congestion
+/// window in that time. The target there is at most a holder's time for this many blocks, or the lower
+/// bound, so that the holders of the earliest chunks reach their rates.
+const FAST_TARGET_HOLDER_BLOCKS: f64 = 2.0;
+const MIN_FAST_TARGET_SECONDS: f64 = 0.0015;
 const STEP_BLOCKS: f64 = 0.2;
 /// Below 200 Mbit/s the target has fewer than [`TARGET_QUEUE_BLOCKS`]. In a crowd the uplinks would
 /// then idle between requests, so the window gains this many blocks for each that is missing.
@@ -204,7 +209,7 @@ impl Window {
         if rate > 0.0 { rate.recip() } else { INITIAL_LATENCY.as_secs_f64() / MIN_BLOCKS }
     }
 
-    /// Returns the queueing delay at which the window settles.
+    /// Returns the queueing delay at which the window settles, unless the link is fast.
     pub fn get_target_seconds(&self) -> f64 {
         let (min_seconds, max_seconds) = TARGET_QUEUE_SECONDS;
         (TARGET_QUEUE_BLOCKS / self.blocks_per_second).clamp(min_seconds, max_seconds)
@@ -255,14 +260,19 @@ impl Window {
             }
         }
 
-        let target_seconds = self.get_target_seconds();
+        let mut target_seconds = self.get_target_seconds();
+        let max_count = self.blocks_per_second * target_seconds * MAX_TARGET_COUNT;
+        if self.count_link_holders() >= FAST_LINK_HOLDERS {
+            let holder_seconds = self.holders.get_block_seconds() * FAST_TARGET_HOLDER_BLOCKS;
+            target_seconds = holder_seconds.clamp(MIN_FAST_TARGET_SECONDS, target_seconds);
+        }
         let step = STEP_BLOCKS.copysign(target_seconds - queue_delay.as_secs_f64());
         if step < 0.0 || is_full {
             self.block_count += step;
         }
         if self.blocks_per_second > 0.0 {
             let min_count = self.blocks_per_second * target_seconds;
-            self.block_count = self.block_count.clamp(min_count, min_count * MAX_TARGET_COUNT);
+            self.block_count = self.block_count.clamp(min_count, max_count);
         }
         self.block_count = self.block_count.clamp(TARGET_QUEUE_BLOCKS, MAX_BLOCKS);
     }
