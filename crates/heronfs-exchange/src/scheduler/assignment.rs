@@ -141,7 +141,8 @@ impl Scheduler {
         ranking: &mut Ranking,
         limits: RequestLimits,
     ) -> bool {
-        while let Some(candidate) = ranking.candidates.pop() {
+        while let Some(mut candidate) = ranking.candidates.pop() {
+            self.select_earliest_fetch(ranking, &mut candidate);
             let Candidate { source_id, fetch_index, .. } = candidate;
             let fetch = &self.streams[&ranking.stream_id].fetches[fetch_index];
             let (blob_id, blob, source) =
@@ -198,6 +199,29 @@ impl Scheduler {
             return true;
         }
         false
+    }
+
+    /// Gives the `candidate` of a holder of several segments the fetch that is due first, in exchange
+    /// for its own. The costs cannot order them, because they are equal for all that are urgent.
+    fn select_earliest_fetch(&self, ranking: &mut Ranking, candidate: &mut Candidate) {
+        let source_id = candidate.source_id;
+        if !self.sources[&source_id].is_holder() {
+            return;
+        }
+        let Ranking { stream_id, deadlines, candidates } = ranking;
+        let get_first_deadline = |fetch_index: usize| {
+            let fetch = &self.streams[stream_id].fetches[fetch_index];
+            let (blob, segment) = (&self.blobs[&fetch.blob_id], self.get_segment(fetch));
+            let words = iter_unrequested_words(blob, fetch, &blob.links[&source_id].available);
+            let first_index = iter_indexes(words).next();
+            first_index.map_or(f64::INFINITY, |it| deadlines.get_deadline(fetch, segment, it))
+        };
+        for other in candidates.iter_mut().filter(|other| other.source_id == source_id) {
+            if get_first_deadline(other.fetch_index) < get_first_deadline(candidate.fetch_index) {
+                std::mem::swap(&mut other.fetch_index, &mut candidate.fetch_index);
+                (other.is_exact, candidate.is_exact) = (false, false);
+            }
+        }
     }
 
     /// Returns the cost of a request for the blocks in `words` of `fetch`, of which `earliest` is the first.

@@ -340,7 +340,19 @@ fn list_scenarios() -> Vec<(&'static str, FastReaders)> {
         zipf_exponent: Some(1.4),
         ..crowd.clone()
     };
+    // The testbed's `real_rates`, whose consumers have 1.2 to 2 times the link's rate.
+    let real_rates = FastReaders {
+        profile: Profile { queue_limit: Duration::from_millis(20), ..night.profile },
+        file_blocks: GIB_BLOCKS..GIB_BLOCKS * 5 / 4,
+        fast_host_count: 2,
+        consumer_factor: 2.0,
+        off_fraction: 0.3,
+        disk_slowdowns: &[0.77, 1.0, 1.43],
+        ..night.clone()
+    };
     vec![
+        ("paced-consumer", FastReaders { consumer_factor: 1.2, ..real_rates.clone() }),
+        ("real-rates", real_rates),
         ("popular-jobs", popular_jobs),
         ("crowd", crowd),
         ("slow-jobs", slow_jobs),
@@ -441,6 +453,15 @@ fn striped_file_fills_ten_links_through_a_shutdown_in_little_memory() {
     let Figures { slowdowns, peak_mib, .. } = run_scenario("weekend", 16);
     let worst_slowdown = find_worst(slowdowns);
     assert!(worst_slowdown < 1.1 && peak_mib < 320, "{worst_slowdown}, {peak_mib} MiB");
+}
+
+#[test]
+fn consumer_that_is_hardly_faster_than_the_link_gets_its_blocks_in_order() {
+    let scenario = FastReaders { holder_count: 40, ..find_scenario("paced-consumer", 16) };
+    let scenario = FastReaders { fast_host_count: 1, off_fraction: 0.0, ..scenario };
+    let Figures { slowdowns, peak_mib, .. } = scenario.run_reads(0);
+    let worst_slowdown = find_worst(slowdowns);
+    assert!(worst_slowdown < 1.08 && peak_mib < 160, "{worst_slowdown}, {peak_mib} MiB");
 }
 
 #[test]
