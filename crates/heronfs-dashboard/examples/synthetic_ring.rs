@@ -31,6 +31,8 @@ fn build_status(summaries: &[PeerSummary], index: usize) -> PeerStatus {
         credential_name: "peer".to_owned(),
         issuer_name: None,
         kept_logs: Vec::new(),
+        superseded_logs: Vec::new(),
+        cancellation_count: 0,
         uptime_seconds: 0,
         is_view_stable: true,
         neighbors: offsets.map(|offset| summaries[(index + offset) % count].clone()).collect(),

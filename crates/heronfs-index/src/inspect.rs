@@ -22,7 +22,7 @@ pub struct StoredIds {
     pub voter_ids: BTreeSet<PeerId>,
     /// Whether it has a log of the root group.
     pub has_root_log: bool,
-    /// Its logs. It may have been a voter of their groups when it was last open.
+    /// Its logs and superseded states. It may have been a voter of their groups when it was last open.
     pub logs: Vec<StoredLog>,
 }
 
@@ -81,6 +81,12 @@ pub fn read_stored_ids(storage: &dyn IndexStorage) -> Result<StoredIds, StorageE
             let voters = configuration.into_iter().flat_map(Configuration::list_voters);
             ids.voter_ids.extend(voters.map(|(_, contact)| contact.peer_id));
             ids.logs.extend(store.has_log().then(|| StoredLog::new(&store)));
+            ids.logs.extend(store.superseded_states().iter().map(|state| StoredLog {
+                position: state.position,
+                last_write: None,
+                epochs: state.epochs.clone(),
+                ..StoredLog::new(&store)
+            }));
             if !store.is_root() {
                 ids.volume_ids.insert(store.record().group_id);
             } else if store.has_log() {

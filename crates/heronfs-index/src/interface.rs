@@ -139,6 +139,8 @@ pub struct IndexStatus {
     pub is_retired: bool,
     /// The logs of a storage peer, which runs no service.
     pub kept_logs: Vec<KeptLog>,
+    /// The states that a forced recovery has superseded, until an administrator discards them.
+    pub superseded_logs: Vec<KeptLog>,
 }
 
 /// A group in which this peer is a voter.

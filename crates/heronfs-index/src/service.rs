@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use heronfs_namespace::StorageError;
-use heronfs_proto::admin::IndexCondition;
+use heronfs_proto::admin::{IndexCondition, KeptLog};
 use heronfs_proto::consensus::{
     Availability, ConsensusMessage, GenesisRecord, GroupRequest, GroupResponse, MessageBody,
 };
@@ -308,7 +308,12 @@ impl IndexService {
             tracing::error!("{failure}");
         }
         let failure = self.failure.as_deref().or(disk_failure).map(str::to_owned);
-        let status = IndexStatus { group_count, failure, is_retired, kept_logs: Vec::new() };
+        let superseded_logs = self.groups.iter().flat_map(|(&key, group)| {
+            let states = group.store().superseded_states().iter();
+            states.map(move |state| KeptLog { group: key, position: state.position })
+        });
+        let (kept_logs, superseded_logs) = (Vec::new(), superseded_logs.collect());
+        let status = IndexStatus { group_count, failure, is_retired, kept_logs, superseded_logs };
         (self.status.as_ref() != Some(&status)).then(|| self.status.insert(status).clone())
     }
 
@@ -403,7 +408,9 @@ impl IndexService {
     /// A stored record stays as long as a recovery would count its absence as an empty disk.
     fn evict_inactive_groups(&mut self) -> StorageResult {
         let (now, history) = (self.host.now, self.host.history.current);
-        let inactive = self.groups.iter().filter(|(_, group)| group.is_inactive());
+        let inactive = (self.groups.iter()).filter(|(_, group)| {
+            group.is_inactive() && group.store().superseded_states().is_empty()
+        });
         let excess_count =
             (inactive.clone().count() + 1).saturating_sub(RETAINED_INACTIVE_GROUP_COUNT);
         let mut candidates: Vec<_> = inactive

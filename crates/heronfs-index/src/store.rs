@@ -9,6 +9,7 @@ mod changes;
 mod durability;
 mod log;
 mod spare_copy;
+mod superseded_states;
 pub(crate) mod tables;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -34,6 +35,7 @@ use self::durability::Durability;
 use self::log::Log;
 pub(crate) use self::log::{IDLE_RETAINED_BYTES, RETAINED_BYTES, Retention};
 pub(crate) use self::spare_copy::SpareCopy;
+use self::superseded_states::SupersededState;
 use crate::IndexStorage;
 use crate::database::{Database, Pending, StorageResult, SyncNumber, read_without_writes};
 use crate::recovery::ancestry::Ancestry;
@@ -101,6 +103,7 @@ pub(crate) struct Store {
     spare_copy: Option<SpareCopy>,
     /// Whether the spare slot has records, but no `spare_copy`.
     has_partial_import: bool,
+    superseded_states: Vec<SupersededState>,
     /// The state machine that reads see. It is behind `record` while its writes are queued.
     summary: StateSummary,
     /// The summaries after those writes, the oldest first.
@@ -139,6 +142,7 @@ impl Store {
             archive: Archive::new(group_id.ring_key()),
             spare_copy: None,
             has_partial_import: false,
+            superseded_states: Vec::new(),
             summary: StateSummary::default(),
             pending_summaries: VecDeque::new(),
             pending_results: VecDeque::new(),
@@ -172,6 +176,7 @@ impl Store {
             let mut store = Self { record, log, is_stored: true, durability, ..empty };
             store.archive = Archive::load(transaction, store.get_key(), store.record.compacted)?;
             store.load_spare_slot(transaction)?;
+            store.superseded_states = tables::read_superseded_states(transaction, store.get_key())?;
             store.ancestry = Ancestry(tables::read_ancestry(transaction, store.get_key())?.into());
             store.update_last_configuration()?;
             if store.has_log() {
@@ -274,12 +279,17 @@ impl Store {
     /// voters can commit the other kinds of entries, so an ordinary recovery may lose those.
     fn find_last_write(&self) -> Option<LogPosition> {
         let compacted = self.log.get_compacted_position();
-        let request = (compacted.index + 1..=self.record.applied.index).rev().find_map(|index| {
-            let entry = self.log.get_entry(index).filter(|entry| is_request(entry))?;
-            Some(LogPosition { term: entry.term, index })
-        });
+        let request = self.find_last_request(self.record.applied.index);
         let mut voter_sets = self.get_last_configuration()?.list_voter_sets();
         request.or(voter_sets.all(|voters| voters.len() > MIN_VOTER_COUNT).then_some(compacted))
+    }
+
+    /// Returns the last request in the stored log up to `last_index`.
+    fn find_last_request(&self, last_index: u64) -> Option<LogPosition> {
+        (self.log.get_compacted_position().index + 1..=last_index).rev().find_map(|index| {
+            let entry = self.log.get_entry(index).filter(|entry| is_request(entry))?;
+            Some(LogPosition { term: entry.term, index })
+        })
     }
 
     pub(crate) fn is_root(&self) -> bool {
@@ -703,6 +713,7 @@ impl Store {
     /// Deletes the record of a group that has no log.
     pub(crate) fn delete_record(&mut self, database: &Database) -> StorageResult {
         self.clear_spare_slot(database)?;
+        self.discard_superseded_states(database)?;
         let key = self.get_key();
         database.write(move |transaction| tables::delete_record(transaction, key))
     }

@@ -139,9 +139,15 @@ pub struct PeerStatus {
     /// The index logs that it has from before it became a storage peer.
     #[serde(default)]
     pub kept_logs: Vec<KeptLog>,
+    /// The states of indexes that it keeps because they may have writes that a forced recovery has lost.
+    #[serde(default)]
+    pub superseded_logs: Vec<KeptLog>,
+    /// The requests to cancel a retirement since its process started, also those that found none.
+    #[serde(default)]
+    pub cancellation_count: u64,
 }
 
-/// The log of an index group on a storage peer, where it takes part in no recovery.
+/// A log of an index group that takes part in no recovery.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeptLog {
     /// The key of the group.

@@ -4,7 +4,7 @@ use std::io::{Read, Write};
 
 use bytes::Bytes;
 use heronfs_proto::consensus::{
-    ExportSummary, GroupRequest, GroupResponse, ImportPage, RecordPage,
+    ExportSummary, GroupRequest, GroupResponse, ImportPage, LogPosition, RecordPage,
 };
 use heronfs_proto::index::{IndexError, IndexRequest, Mutation, Query, Reply};
 use heronfs_proto::path::Name;
@@ -15,7 +15,25 @@ use super::export_format::{ExportReader, write_end, write_header, write_page};
 use super::{PEER_TIMEOUT, RecoveryOutcome};
 use crate::{Client, Error, ErrorKind, Result};
 
-fn describe_refusal(peer: Contact, response: GroupResponse) -> Error {
+/// The summary of an export, the records of a page, and the cursor of the next one.
+type ExportPage = (ExportSummary, Bytes, Option<Bytes>);
+
+/// One export from one peer.
+#[derive(Clone, Copy)]
+struct ExportSource {
+    peer: Contact,
+    key: RingKey,
+    transfer_id: u64,
+    superseded_position: Option<LogPosition>,
+}
+
+impl ExportSource {
+    fn new(peer: Contact, key: RingKey, superseded_position: Option<LogPosition>) -> Self {
+        Self { peer, key, transfer_id: rand::random(), superseded_position }
+    }
+}
+
+pub(super) fn describe_refusal(peer: Contact, response: GroupResponse) -> Error {
     let cause = match response {
         GroupResponse::Unavailable(cause) => cause,
         GroupResponse::NotMember => "it does not store the index".to_owned(),
@@ -33,20 +51,46 @@ impl Client {
     pub async fn export_index(
         &self,
         volume: Option<&Name>,
-        mut output: impl Write,
+        output: impl Write,
     ) -> Result<ExportSummary> {
         self.require_admin_role()?;
         let key = RingKey::from_volume_name(volume.map_or("", Name::as_str));
-        let transfer_id = rand::random();
         let retaining_volume = match volume {
             Some(volume) => self.can_retain_exported(volume).await?.then_some(volume),
             None => None,
         };
-        let (source, (summary, mut data, mut next)) =
-            self.start_export(volume.map_or(Group::Root, Group::from), key, transfer_id).await?;
+        let (source, page) =
+            self.start_export(volume.map_or(Group::Root, Group::from), key).await?;
         if let Some(volume) = retaining_volume {
-            self.mutate(volume, Mutation::RetainExported { sequence: summary.sequence }).await?;
+            self.mutate(volume, Mutation::RetainExported { sequence: page.0.sequence }).await?;
         }
+        self.write_export(source, page, output).await
+    }
+
+    /// Like [`Self::export_index`], for the latest state that a live peer keeps because a forced recovery
+    /// has superseded it.
+    pub async fn export_superseded_index(
+        &self,
+        volume: Option<&Name>,
+        output: impl Write,
+    ) -> Result<ExportSummary> {
+        self.require_admin_role()?;
+        let name = volume.map_or("", Name::as_str);
+        let key = RingKey::from_volume_name(name);
+        let (position, peer) =
+            self.list_superseded_logs(key).await?.into_iter().max().ok_or_else(|| {
+                Error::InvalidArgument(format!("no live peer keeps a superseded index of /{name}"))
+            })?;
+        let source = ExportSource::new(peer, key, Some(position));
+        self.write_export(source, self.fetch_records(source, Bytes::new()).await?, output).await
+    }
+
+    async fn write_export(
+        &self,
+        source: ExportSource,
+        (summary, mut data, mut next): ExportPage,
+        mut output: impl Write,
+    ) -> Result<ExportSummary> {
         let summary =
             ExportSummary { cluster_id: Some(self.network().credential().cluster_id()), ..summary };
         let wrap_error = |cause| Error::from_io("cannot write the export", cause);
@@ -54,7 +98,7 @@ impl Client {
         loop {
             write_page(&mut output, &data).map_err(wrap_error)?;
             let Some(cursor) = next else { break };
-            (_, data, next) = self.fetch_records(source, key, transfer_id, cursor).await?;
+            (_, data, next) = self.fetch_records(source, cursor).await?;
         }
         write_end(&mut output).map_err(wrap_error)?;
         Ok(summary)
@@ -78,12 +122,7 @@ impl Client {
     }
 
     /// Returns a member whose state is current, and its first page. It prefers a follower.
-    async fn start_export(
-        &self,
-        group: Group,
-        key: RingKey,
-        transfer_id: u64,
-    ) -> Result<(Contact, (ExportSummary, Bytes, Option<Bytes>))> {
+    async fn start_export(&self, group: Group, key: RingKey) -> Result<(ExportSource, ExportPage)> {
         let request = IndexRequest::from_query(Query::GetSequence);
         let call = IndexCall::new(BootTime::now(), self.router(), group, request, self.timeout());
         let response = self.create_call_driver().run_procedure(call).await?;
@@ -96,8 +135,9 @@ impl Client {
         });
         let mut error = Error::Unavailable("no reachable voter has the current index".to_owned());
         for (member, _) in members {
-            match self.fetch_records(member, key, transfer_id, Bytes::new()).await {
-                Ok(page) if page.0.sequence >= response.sequence => return Ok((member, page)),
+            let source = ExportSource::new(member, key, None);
+            match self.fetch_records(source, Bytes::new()).await {
+                Ok(page) if page.0.sequence >= response.sequence => return Ok((source, page)),
                 Ok(_) => {}
                 Err(cause) => error = cause,
             }
@@ -105,17 +145,12 @@ impl Client {
         Err(error)
     }
 
-    async fn fetch_records(
-        &self,
-        source: Contact,
-        key: RingKey,
-        transfer_id: u64,
-        cursor: Bytes,
-    ) -> Result<(ExportSummary, Bytes, Option<Bytes>)> {
-        let request = GroupRequest::ExportRecords { key, transfer_id, cursor };
-        match self.call_group_member(source, request).await? {
+    async fn fetch_records(&self, source: ExportSource, cursor: Bytes) -> Result<ExportPage> {
+        let ExportSource { peer, key, transfer_id, superseded_position } = source;
+        let request = GroupRequest::ExportRecords { key, transfer_id, cursor, superseded_position };
+        match self.call_group_member(peer, request).await? {
             GroupResponse::Records { summary, data, next } => Ok((summary, data.0, next)),
-            response => Err(describe_refusal(source, response)),
+            response => Err(describe_refusal(peer, response)),
         }
     }
 

@@ -50,7 +50,7 @@ impl Client {
         address: SocketAddr,
         mut report_progress: impl FnMut(ScrubProgress),
     ) -> Result<ScrubProgress> {
-        let peer = self.identify_peer(address).await?;
+        let (peer, _) = self.identify_peer(address).await?;
         let mut response = self.retry_call(peer, Request::StartScrub, STARTUP_TIMEOUT).await?;
         loop {
             let progress = expect_reply!(response, Response::Scrub(progress) => progress)?;
@@ -72,10 +72,16 @@ impl Client {
         address: SocketAddr,
         mut report_progress: impl FnMut(RetireProgress),
     ) -> Result<()> {
-        let peer = self.identify_peer(address).await?;
+        let (peer, status) = self.identify_peer(address).await?;
         self.require_admin_role()?;
+        let build_cancellation_error =
+            || Error::Unavailable(format!("the retirement of the peer at {address} was cancelled"));
         self.check_remaining_peers(peer).await?;
         self.complete_creations(|founder_id| Some(founder_id) == peer.peer_id).await;
+        // Those steps can take seconds, in which the peer has no retirement to cancel.
+        if self.get_peer_status(peer).await?.cancellation_count > status.cancellation_count {
+            return Err(build_cancellation_error());
+        }
         let mut response =
             self.retry_call(peer, Request::SetRetiring(true), STARTUP_TIMEOUT).await?;
         // Another command may have passed the first check at the same time.
@@ -91,8 +97,7 @@ impl Client {
             }
             // The only request for the progress also starts the retirement again.
             if !is_retiring(self.poll_peer(peer, Request::GetStatus).await?)? {
-                let cause = format!("the retirement of the peer at {address} was cancelled");
-                return Err(Error::Unavailable(cause));
+                return Err(build_cancellation_error());
             }
             response = self.retry_call(peer, Request::SetRetiring(true), self.timeout()).await?;
         }
@@ -149,7 +154,7 @@ impl Client {
 
     /// Returns a retiring peer to normal service.
     pub async fn cancel_retirement(&self, address: SocketAddr) -> Result<()> {
-        let peer = self.identify_peer(address).await?;
+        let (peer, _) = self.identify_peer(address).await?;
         // The poll of a waiting `retire` can undo a cancellation that it has not seen.
         for _ in 0..MAX_CANCELLATION_ATTEMPTS {
             self.retry_call(peer, Request::SetRetiring(false), STARTUP_TIMEOUT).await?;
@@ -163,11 +168,11 @@ impl Client {
         )))
     }
 
-    /// Returns the peer that is at `address` now. No other peer answers a call to the result.
-    async fn identify_peer(&self, address: SocketAddr) -> Result<Target> {
+    /// Returns the peer that is at `address` now, and its status. No other peer answers a call to it.
+    async fn identify_peer(&self, address: SocketAddr) -> Result<(Target, PeerStatus)> {
         let response = self.call_starting_peer(address, Request::GetStatus).await?;
-        let contact = expect_reply!(response, Response::Status(status) => status.summary.contact)?;
-        Ok(Target { address, peer_id: Some(contact.peer_id) })
+        let status = expect_reply!(response, Response::Status(status) => *status)?;
+        Ok((Target { address, peer_id: Some(status.summary.contact.peer_id) }, status))
     }
 
     /// Sends the first request of a command. The peer may have been started a moment ago.

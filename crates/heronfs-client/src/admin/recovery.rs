@@ -15,6 +15,7 @@ use heronfs_proto::{BootTime, Contact, RingKey};
 use heronfs_routing::Group;
 use tokio::time::sleep;
 
+use super::backup::describe_refusal;
 use super::{PEER_TIMEOUT, POLL_INTERVAL};
 use crate::error::expect_reply;
 use crate::{Client, Error, ErrorKind, Result};
@@ -92,10 +93,40 @@ impl Client {
         Ok(outcome)
     }
 
-    /// Accepts the result of a forced recovery of `volume`, and resumes the reclaim of older blobs.
+    /// Accepts the result of a forced recovery of `volume`, resumes the reclaim of older blobs, and
+    /// discards the superseded states.
     pub async fn confirm_recovery(&self, volume: &Name) -> Result<()> {
         self.mutate(volume, Mutation::ConfirmRecovery).await?;
-        self.register_recovered_volumes(RingKey::from_volume_name(volume.as_str())).await
+        let key = RingKey::from_volume_name(volume.as_str());
+        self.register_recovered_volumes(key).await?;
+        self.discard_superseded_states(key).await
+    }
+
+    /// Deletes the states of the group `key` that live peers keep because a forced recovery has superseded
+    /// them. Fails unless the group has a quorum. For administrators.
+    pub async fn discard_superseded_states(&self, key: RingKey) -> Result<()> {
+        self.require_admin_role()?;
+        self.query(Group::Key(key), Query::GetSequence).await?;
+        for (_, peer) in self.list_superseded_logs(key).await? {
+            match self.call_group_member(peer, GroupRequest::DiscardSuperseded(key)).await? {
+                GroupResponse::Discarded => {}
+                response => return Err(describe_refusal(peer, response)),
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the last entry and the peer of each superseded state of the group `key`.
+    pub(super) async fn list_superseded_logs(
+        &self,
+        key: RingKey,
+    ) -> Result<Vec<(LogPosition, Contact)>> {
+        let peers = self.crawl_ring().await?.peers.into_iter();
+        let logs = peers.flat_map(|peer| {
+            let logs = peer.superseded_logs.into_iter().filter(|log| log.group == key);
+            logs.map(move |log| (log.position, peer.summary.contact))
+        });
+        Ok(logs.collect())
     }
 
     /// Fails if the group `key` has no quorum, and a live storage peer keeps a log of it that is later

@@ -113,8 +113,19 @@ impl Group {
                 }),
                 None => GroupResponse::NotMember,
             },
-            GroupRequest::ExportRecords { transfer_id, cursor, .. } => {
-                return Ok(self.export_records(context, token, transfer_id, cursor));
+            GroupRequest::ExportRecords { transfer_id, cursor, superseded_position, .. } => {
+                return Ok(self.export_records(
+                    context,
+                    token,
+                    transfer_id,
+                    cursor,
+                    superseded_position,
+                ));
+            }
+            GroupRequest::DiscardSuperseded(_) => {
+                self.store_mut().discard_superseded_states(&context.host.database)?;
+                context.host.database.is_compaction_due = true;
+                GroupResponse::Discarded
             }
             GroupRequest::ImportRecords(page) => return self.import_records(context, token, page),
             GroupRequest::ForceRecovery(_) => {

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use heronfs_namespace::{Genesis, Namespace, PageValidator};
 use heronfs_proto::BootTime;
 use heronfs_proto::consensus::{
-    AcceptedWrites, ExportSummary, GroupResponse, ImportPage, RecordPage,
+    AcceptedWrites, ExportSummary, GroupResponse, ImportPage, LogPosition, RecordPage,
 };
 use redb::ReadTransaction;
 
@@ -121,17 +121,22 @@ impl Group {
         token: ReplyToken,
         transfer_id: u64,
         cursor: Bytes,
+        superseded_position: Option<LogPosition>,
     ) -> Option<GroupResponse> {
         let (database, key) = (&context.host.database, self.id.ring_key());
         let pending = if cursor.is_empty() {
-            let Some(metadata) = self.store().get_snapshot_metadata() else {
-                return Some(GroupResponse::NotMember);
+            let store = self.store();
+            let state = match superseded_position {
+                Some(position) => store.find_superseded_state(position).map(|it| (position, it)),
+                None => {
+                    store.get_snapshot_metadata().map(|it| (it.position, store.get_namespace()))
+                }
             };
+            let Some((position, namespace)) = state else { return Some(GroupResponse::NotMember) };
             if self.transfer.is_some() {
                 return refuse_request("another export is running");
             }
-            let (group_id, position) = (self.id, metadata.position);
-            let namespace = self.store().get_namespace();
+            let group_id = self.id;
             database.open_lasting_read(key, move |transaction| {
                 let StateSummary { time, record_count, .. } =
                     StateSummary::read(&transaction, &namespace, position.index)?;

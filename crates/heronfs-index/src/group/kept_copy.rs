@@ -35,7 +35,7 @@ impl Group {
             context.host.database.is_compaction_due = true;
             return self.store_mut().clear_spare_slot(&context.host.database);
         }
-        if store.spare_copy().is_some()
+        if (store.spare_copy().is_some() || !store.superseded_states().is_empty())
             && context.poll_interval(&mut self.next_copy_check, CHECK_INTERVAL)
         {
             self.request_deletion_check(context.host, Duration::ZERO);

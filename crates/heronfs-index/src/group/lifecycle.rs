@@ -55,7 +55,7 @@ impl Group {
         context: &mut Context,
         sender: Sender,
         configuration: Configuration,
-        ancestry: Ancestry,
+        (epochs, ancestry): (&[u64], Ancestry),
         diverged_position: Option<LogPosition>,
         checked_position: Option<LogPosition>,
     ) -> StorageResult {
@@ -75,8 +75,8 @@ impl Group {
             return Ok(());
         }
         self.stop_instance(context);
-        if has_diverged {
-            tracing::warn!(group = %self.id, "discarding index entries that a recovery did not keep");
+        if self.keep_superseded_state(context, &configuration, epochs, &ancestry)? || has_diverged {
+            tracing::warn!(group = %self.id, "replacing index entries that a recovery did not keep");
             // Until the snapshot arrives, this position keeps the earlier generation from recovering.
             self.idle_store.clear(&context.host.database, Some(configuration.clone()))?;
         }
@@ -85,6 +85,27 @@ impl Group {
         let instance = self.start_instance(context, configuration)?;
         instance.monitor.record_heard(context.now, sender.member_id);
         Ok(())
+    }
+
+    /// Keeps the idle state if it may have writes that a forced recovery has lost, and returns whether it
+    /// did. The log that is about to replace it has `configuration`, `epochs` and `ancestry`.
+    fn keep_superseded_state(
+        &mut self,
+        context: &Context,
+        configuration: &Configuration,
+        epochs: &[u64],
+        ancestry: &Ancestry,
+    ) -> StorageResult<bool> {
+        let (store, position) = (&mut self.idle_store, configuration.position);
+        // A leader of release 0.3.0 has no ancestry, but its log is the best of the peers that it sealed.
+        let is_survivor = ancestry.0.is_empty()
+            && store.record().promised == Generation::from_term(position.term);
+        if is_survivor || !store.may_lose_writes_to(epochs, ancestry, position) {
+            return Ok(false);
+        }
+        tracing::warn!(group = %self.id, "keeping the index that a forced recovery has superseded");
+        store.keep_superseded_state(&context.host.database)?;
+        Ok(true)
     }
 
     /// Ends the incarnation of a leader, and keeps its log, if `state` has an entry of a later
@@ -140,6 +161,7 @@ impl Group {
         &mut self,
         context: &mut Context,
         configuration: Configuration,
+        (epochs, ancestry): (&[u64], Ancestry),
     ) -> StorageResult {
         let known = [self.get_configuration(), self.store().get_last_configuration()];
         if self.is_inactive()
@@ -148,6 +170,10 @@ impl Group {
             return Ok(());
         }
         tracing::info!(group = %self.id, "this peer is no longer a member of the index group");
+        self.stop_instance(context);
+        if self.keep_superseded_state(context, &configuration, epochs, &ancestry)? {
+            self.idle_store.clear(&context.host.database, None)?;
+        }
         self.end_incarnation(context, Some(configuration))
     }
 
@@ -241,11 +267,8 @@ impl Group {
             (generation.first_term(), self.idle_store.log().get_last_position().index + 1);
         let has_had_leader = Generation::from_term(last.position.term) > Generation(0);
         let start = LogPosition { term, index: first_index };
-        let ancestry = match forced_by {
-            Some(_) => Ancestry::from_forced_start(start),
-            None => (self.idle_store.ancestry())
-                .continue_after(self.idle_store.log().get_last_position(), start),
-        };
+        let end = self.idle_store.log().get_last_position();
+        let ancestry = self.idle_store.ancestry().continue_after(end, start);
         self.idle_store.set_ancestry(&context.host.database, ancestry)?;
         let mut entries = Vec::new();
         let mut configuration = build_founding_configuration(&last, start, &promises);

@@ -146,12 +146,14 @@ impl Group {
                     context,
                     sender,
                     configuration,
-                    ancestry,
+                    (epochs, ancestry),
                     diverged_position,
                     checked_position,
                 )?;
             }
-            MessageBody::Remove { configuration } => self.handle_removal(context, configuration)?,
+            MessageBody::Remove { configuration } => {
+                self.handle_removal(context, configuration, (epochs, ancestry))?
+            }
             MessageBody::NoReplacement => self.has_no_replacement = true,
             MessageBody::Seal { generation, is_confirmation } => {
                 self.handle_seal(context, sender, generation, is_confirmation)?;

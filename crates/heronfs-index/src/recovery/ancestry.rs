@@ -20,11 +20,6 @@ fn get_generation(position: LogPosition) -> Generation {
 }
 
 impl Ancestry {
-    /// Returns the ancestry of a generation that starts at `start`, and may lack any earlier entry.
-    pub(crate) fn from_forced_start(start: LogPosition) -> Self {
-        Self([start].into())
-    }
-
     /// Returns the ancestry of the generation that continues a log after `end`, with the entry `start`.
     pub(crate) fn continue_after(&self, end: LogPosition, start: LogPosition) -> Self {
         let positions = [self.list_ends_before(end), &[end, start]].concat();
@@ -35,6 +30,13 @@ impl Ancestry {
     fn list_ends_before(&self, position: LogPosition) -> &[LogPosition] {
         let count = self.0.iter().position(|it| get_generation(*it) == get_generation(position));
         &self.0[..count.unwrap_or(0)]
+    }
+
+    /// Returns whether a log that has the entry `position` is known to have each committed entry up to
+    /// `entry`, which is of an earlier generation.
+    pub(crate) fn has_entry(&self, position: LogPosition, entry: LogPosition) -> bool {
+        let mut ends = self.list_ends_before(position).iter();
+        ends.any(|end| get_generation(*end) == get_generation(entry) && entry <= *end)
     }
 
     /// Returns whether a log that has the entry `position` is known to lack `committed`, an entry of

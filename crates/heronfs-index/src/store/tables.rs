@@ -11,7 +11,7 @@ use redb::{
     WriteTransaction,
 };
 
-use super::{GroupRecord, SpareCopy};
+use super::{GroupRecord, SpareCopy, SupersededState};
 use crate::database::{Database, StorageResult, convert_error};
 
 type Table<K> = TableDefinition<'static, K, &'static [u8]>;
@@ -24,6 +24,8 @@ const LOG: Table<(u64, u64)> = TableDefinition::new("log");
 const SPARE_COPIES: Table<u64> = TableDefinition::new("spare-copies");
 /// By group key. Release 0.3.0 ignores it, and a record lacks the generations that it has joined.
 const ANCESTRIES: Table<u64> = TableDefinition::new("ancestries");
+/// By group key. Release 0.3.0 ignores it, and the tables of those states.
+const SUPERSEDED_STATES: Table<u64> = TableDefinition::new("superseded-states");
 /// One record: the reserved group IDs, oldest first.
 const RESERVATIONS: Table<u64> = TableDefinition::new("reservations");
 
@@ -99,6 +101,29 @@ pub(super) fn write_spare_copy(
     match copy {
         Some(copy) => table.insert(key.0, &*encode_record(&copy))?,
         None => table.remove(key.0)?,
+    };
+    Ok(())
+}
+
+pub(super) fn read_superseded_states(
+    transaction: &ReadTransaction,
+    key: RingKey,
+) -> StorageResult<Vec<SupersededState>> {
+    let Some(table) = open_if_exists(transaction, SUPERSEDED_STATES)? else {
+        return Ok(Vec::new());
+    };
+    Ok(table.get(key.0)?.map(|value| decode_record(value.value())).transpose()?.unwrap_or_default())
+}
+
+pub(super) fn write_superseded_states(
+    transaction: &WriteTransaction,
+    key: RingKey,
+    states: &[SupersededState],
+) -> StorageResult {
+    let mut table = transaction.open_table(SUPERSEDED_STATES)?;
+    match states {
+        [] => table.remove(key.0)?,
+        _ => table.insert(key.0, &*encode_record(&states))?,
     };
     Ok(())
 }

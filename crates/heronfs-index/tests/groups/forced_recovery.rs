@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
+use bytes::Bytes;
 use heronfs_index::IndexInput;
 use heronfs_proto::consensus::{GroupRequest, GroupResponse, MessageBody};
 use heronfs_proto::control::Response;
@@ -347,4 +348,95 @@ fn recovery_at_feature_level_1_with_a_wrong_clock_does_not_replace_one_at_level_
     cluster.run_for(seconds(30));
     let error = cluster.read(LATER_PEERS[0], "later").unwrap_err().to_string();
     assert!(error.contains("two conflicting logs"), "{error}");
+}
+
+/// Returns whether a superseded state on `peer` has the entry `name`.
+fn has_superseded_name(cluster: &mut Cluster, peer: usize, name: &str) -> bool {
+    cluster.peers[peer].status.superseded_logs.clone().into_iter().any(|log| {
+        let request = GroupRequest::ExportRecords {
+            key: log.group,
+            transfer_id: 1,
+            cursor: Bytes::new(),
+            superseded_position: Some(log.position),
+        };
+        let response = cluster.call_group(peer, request);
+        let GroupResponse::Records { data, next: None, .. } = response else {
+            panic!("{response:?}")
+        };
+        String::from_utf8_lossy(&data.0).contains(name)
+    })
+}
+
+fn list_keeping_peers(cluster: &Cluster) -> Vec<usize> {
+    let keeps_state = |peer: &usize| !cluster.peers[*peer].status.superseded_logs.is_empty();
+    (0..cluster.peers.len()).filter(keeps_state).collect()
+}
+
+#[test]
+fn returning_voters_keep_the_writes_that_a_forced_recovery_lost_until_they_are_discarded() {
+    // The voters rejoin a group of 9 peers, and most are removed from a larger one.
+    for (peer_count, later_write_count) in [(9, 0), (9, 40), (20, 0)] {
+        let mut cluster = Cluster::with_group(4, peer_count);
+        let voters = cluster.list_voters();
+        let mut missing_voters = voters[..5].to_vec();
+        cluster.isolate(&missing_voters);
+        cluster.write(voters[0], "acknowledged").unwrap();
+        // The followers have not learned that the write is committed.
+        missing_voters.iter().for_each(|peer| cluster.power_off(*peer));
+        cluster.heal();
+        force_recovery(&mut cluster, voters[8]);
+        cluster.write_batches(voters[8], later_write_count);
+        cluster.restart_all(&missing_voters);
+        cluster.run_for(seconds(30));
+        cluster.restart_all(&Vec::from_iter(0..peer_count));
+        cluster.wait_until_settled(9);
+        missing_voters.sort_unstable();
+        assert_eq!(list_keeping_peers(&cluster), missing_voters);
+        for peer in missing_voters {
+            assert!(has_superseded_name(&mut cluster, peer, "acknowledged"), "peer {peer}");
+            let request = GroupRequest::DiscardSuperseded(cluster.get_key());
+            assert_eq!(cluster.call_group(peer, request), GroupResponse::Discarded);
+        }
+        cluster.run_for(seconds(1));
+        cluster.restart_all(&Vec::from_iter(0..peer_count));
+        cluster.wait_until_settled(9);
+        assert_eq!(list_keeping_peers(&cluster), [0; 0]);
+    }
+}
+
+#[test]
+fn voters_beyond_the_partition_of_a_forced_recovery_keep_their_writes() {
+    let (mut cluster, cut_peers) = split_into_two_generations();
+    cluster.heal();
+    assert_every_voter_has_only(&mut cluster, 9, "kept");
+    cluster.run_for(seconds(30));
+    assert!(cut_peers.into_iter().all(|peer| has_superseded_name(&mut cluster, peer, "lost")));
+}
+
+#[test]
+fn returning_voters_keep_nothing_if_a_forced_recovery_lost_no_write() {
+    let mut cluster = Cluster::with_group(5, 9);
+    let voters = cluster.list_voters();
+    cluster.write(voters[0], "kept").unwrap();
+    cluster.run_for(seconds(1));
+    voters[..5].iter().for_each(|peer| cluster.power_off(*peer));
+    force_recovery(&mut cluster, voters[8]);
+    cluster.restart_all(&voters[5..]);
+    cluster.run_for(seconds(10));
+    cluster.restart_all(&voters[..5]);
+    assert_every_voter_has_only(&mut cluster, 9, "kept");
+    assert_eq!(list_keeping_peers(&cluster), [0; 0]);
+}
+
+#[test]
+fn deletion_of_a_volume_discards_its_superseded_states() {
+    let (mut cluster, cut_peers) = split_into_two_generations();
+    cluster.heal();
+    cluster.run_for(seconds(30));
+    assert!(!list_keeping_peers(&cluster).is_empty());
+    cluster.is_volume_deleted = Some(true);
+    cluster.run_for(seconds(1300));
+    cluster.restart_all(&cut_peers);
+    cluster.run_for(seconds(1));
+    assert_eq!(list_keeping_peers(&cluster), [0; 0]);
 }

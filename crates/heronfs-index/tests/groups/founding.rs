@@ -48,6 +48,31 @@ fn wiped_founders_refuse_a_second_founding_of_an_unreachable_group() {
 }
 
 #[test]
+fn founders_with_unused_reservations_start_no_second_group_beside_peers_without_state() {
+    let mut cluster = Cluster::new(4, 20);
+    let record = cluster.reserve_group();
+    let founders = Vec::from_iter(record.voters.iter().map(|it| cluster.find_peer(it.peer_id)));
+    founders[..2].iter().for_each(|peer| cluster.power_off(*peer));
+    assert!(cluster.found_group(&record).contains(&GroupResponse::Founded));
+    cluster.wait_until_settled(9);
+    cluster.write(founders[2], "a").unwrap();
+    for &peer in &founders[2..] {
+        cluster.power_off(peer);
+        cluster.run_for(seconds(30));
+    }
+    // They have no trace of the group, as if their records of the removal had been evicted.
+    founders[2..].iter().for_each(|peer| cluster.replace_disk(*peer, Default::default()));
+    cluster.isolate(&founders);
+    cluster.restart_all(&founders);
+    assert!(!cluster.found_group(&record).contains(&GroupResponse::Founded));
+    cluster.run_for(seconds(30));
+    assert!(founders.iter().all(|peer| cluster.read(*peer, "a").is_err()));
+    cluster.heal();
+    cluster.wait_until_settled(9);
+    assert_eq!(cluster.read(cluster.list_voters()[0], "a"), Ok(true));
+}
+
+#[test]
 fn interrupted_founding_completes_when_it_is_repeated() {
     let mut cluster = Cluster::new(4, 9);
     let record = cluster.reserve_group();

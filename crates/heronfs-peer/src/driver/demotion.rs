@@ -103,8 +103,12 @@ impl Demotion {
         let describe_log =
             |log: &StoredLog| KeptLog { group: log.group_id.ring_key(), position: log.position };
         let kept_logs = logs.iter().map(describe_log).collect();
-        let status =
-            IndexStatus { group_count: Some(group_count), failure, is_retired: false, kept_logs };
+        let status = IndexStatus {
+            group_count: Some(group_count),
+            failure,
+            kept_logs,
+            ..Default::default()
+        };
         self.core.send_input(PeerInput::Index(IndexOutput::Status(status))).await;
     }
 

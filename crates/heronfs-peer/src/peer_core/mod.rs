@@ -66,6 +66,7 @@ pub struct PeerCore {
     /// The peer would still retire after a restart.
     /// The state file has the current value of `retiring`.
     is_retirement_durable: bool,
+    cancellation_count: u64,
     reported_availability: Availability,
     faults: Faults,
     counters: PeerCounters,
@@ -123,6 +124,7 @@ impl PeerCore {
             active_pulls: BTreeSet::new(),
             active_upload_count: 0,
             is_retirement_durable: true,
+            cancellation_count: 0,
             reported_availability: Availability::Available,
             faults: Faults::default(),
             counters: PeerCounters::default(),

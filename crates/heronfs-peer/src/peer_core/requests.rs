@@ -103,6 +103,7 @@ impl PeerCore {
                 if identity.role == Role::User {
                     status.groups.iter_mut().for_each(|it| it.group = RingKey(0));
                     status.kept_logs.clear();
+                    status.superseded_logs.clear();
                     let segments = status.segments_at_risk.iter_mut();
                     segments.for_each(|it| it.segment_id.blob_id.volume_id = VolumeId(0));
                 }
@@ -111,6 +112,7 @@ impl PeerCore {
             Request::StartScrub => Response::Scrub(self.start_scrub()),
             Request::GetScrubProgress => Response::Scrub(self.get_scrub_progress()),
             Request::SetRetiring(is_retiring) => {
+                self.cancellation_count += u64::from(!is_retiring);
                 self.set_retiring(now, is_retiring);
                 match self.get_retire_progress() {
                     // A restart would resume the retirement. The client repeats its call.

@@ -55,6 +55,8 @@ impl PeerCore {
             credential_name: String::new(),
             issuer_name: None,
             kept_logs: self.index.status.kept_logs.clone(),
+            superseded_logs: self.index.status.superseded_logs.clone(),
+            cancellation_count: self.cancellation_count,
             uptime_seconds: (now - self.started_at).as_secs(),
             is_view_stable: view.is_view_stable(),
             neighbors: neighbors.map(|peer| summarize_peer(peer)).collect(),
@@ -83,6 +85,13 @@ impl PeerCore {
             && now - detected_at < CLONE_WARNING_LIFETIME
         {
             warnings.push(describe_clone(counted, ignored));
+        }
+        if let count @ 1.. = self.index.status.superseded_logs.len() {
+            warnings.push(format!(
+                "this peer keeps {count} superseded indexes with writes that a forced recovery may \
+                 have lost; `heronfs volume export VOLUME FILE --superseded` saves one, and \
+                 `heronfs volume recover VOLUME --confirm` discards it"
+            ));
         }
         let (used_bytes, capacity_bytes) = (self.host.used_bytes, self.host.capacity_bytes);
         if !accepts_uploads(used_bytes, capacity_bytes) {

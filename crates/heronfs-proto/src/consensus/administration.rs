@@ -124,10 +124,15 @@ pub enum GroupRequest {
         transfer_id: u64,
         /// The `next` of the previous page, or empty for the first.
         cursor: Bytes,
+        /// Selects one of the peer's [`crate::admin::PeerStatus::superseded_logs`] instead.
+        #[serde(default)]
+        superseded_position: Option<LogPosition>,
     },
     /// Stores a page on a peer that has no log of the group, and otherwise gets `AlreadyExists`. The
     /// reply is `Imported`. After the last page, only `ForceRecovery` starts the group.
     ImportRecords(ImportPage),
+    /// Deletes the group's [`crate::admin::PeerStatus::superseded_logs`]. The reply is `Discarded`.
+    DiscardSuperseded(RingKey),
 }
 
 impl GroupRequest {
@@ -141,6 +146,7 @@ impl GroupRequest {
             Self::ImportRecords(page) => page.summary.group_id.ring_key(),
             Self::ExportRecords { key, .. }
             | Self::GetStatus(key)
+            | Self::DiscardSuperseded(key)
             | Self::ForceRecovery(key)
             | Self::ForceRecoveryAt(key, _) => *key,
         }
@@ -188,6 +194,8 @@ pub enum GroupResponse {
     },
     /// The page is stored.
     Imported,
+    /// The peer has no superseded state of the group any more.
+    Discarded,
 }
 
 /// One member's view of its group.

@@ -5,6 +5,7 @@ use heronfs_client::PurgeSummary;
 use heronfs_proto::path::RemotePath;
 use serde_json::json;
 
+use super::volume_index::report_suspended_reclaim;
 use crate::context::Context;
 use crate::units::Size;
 
@@ -15,8 +16,9 @@ pub struct Arguments {
 }
 
 pub async fn run(Arguments { remote }: Arguments, context: &Context) -> anyhow::Result<()> {
-    let PurgeSummary { version_count, freed_bytes } =
-        context.connect().await?.purge(&remote).await?;
+    let client = context.connect().await?;
+    let PurgeSummary { version_count, freed_bytes } = client.purge(&remote).await?;
+    report_suspended_reclaim(&client, &remote.volume).await;
     let record = json!({"path": remote.to_string(), "version_count": version_count, "freed_bytes": freed_bytes});
     let size = Size(freed_bytes);
     let text = format_args!("Discarded {version_count} retained versions, which frees {size}.");

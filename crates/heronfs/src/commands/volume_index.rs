@@ -3,14 +3,14 @@
 use std::fmt::Write;
 
 use clap::{ArgGroup, Args};
-use heronfs_client::{MemberStatus, RecoveryOutcome};
+use heronfs_client::{Client, MemberStatus, RecoveryOutcome};
 use heronfs_proto::path::{Name, PathError};
 use heronfs_proto::{Contact, RingKey, Role};
 use serde_json::{Value, json};
 
 use super::volume::parse_volume_name;
 use crate::context::Context;
-use crate::exit::UsageError;
+use crate::output::print_message;
 
 /// The index of a volume, or the root index, which lists the volumes.
 #[derive(Clone)]
@@ -50,7 +50,7 @@ pub struct RecoverArguments {
     /// Restart the index from its reachable voters; writes that only the others stored are lost
     #[arg(long, group = "action")]
     force: bool,
-    /// Accept the result of a forced recovery, and resume the reclaim of older data
+    /// Accept the result of a forced recovery: discard the superseded index, and reclaim older data again
     #[arg(long, group = "action")]
     confirm: bool,
 }
@@ -96,14 +96,24 @@ fn describe_state(member: &MemberStatus) -> &'static str {
     }
 }
 
+/// Follows a command that has ended the use of chunks. The command has succeeded even if this query fails.
+pub async fn report_suspended_reclaim(client: &Client, volume: &Name) {
+    if client.get_volume_info(volume).await.is_ok_and(|info| info.is_reclaim_suspended) {
+        print_message(format_args!(
+            "the chunks from before the forced recovery of /{volume} stay on the disks until \
+             `heronfs volume recover {volume} --confirm`"
+        ));
+    }
+}
+
 pub async fn recover(arguments: RecoverArguments, context: &Context) -> anyhow::Result<()> {
     let (index, name) = (&arguments.volume, arguments.volume.as_str());
     if arguments.confirm {
-        let volume = index
-            .0
-            .as_ref()
-            .ok_or_else(|| UsageError("the root index has no reclaim to resume".to_owned()))?;
-        context.connect().await?.confirm_recovery(volume).await?;
+        let client = context.connect().await?;
+        match &index.0 {
+            Some(volume) => client.confirm_recovery(volume).await?,
+            None => client.discard_superseded_states(index.get_key()).await?,
+        }
         let record = json!({"volume": name, "is_reclaim_suspended": false});
         return Ok(context.print_record(&record, format_args!("/{name} reclaims space again."))?);
     }
@@ -131,6 +141,9 @@ pub async fn recover(arguments: RecoverArguments, context: &Context) -> anyhow::
     for peer in &missing {
         write!(text, "\nMissing voter: {} at {}", peer.peer_id, peer.address)?;
     }
+    text.push_str(
+        "\nA missing voter that returns with such changes keeps them, and `heronfs peers` then warns.",
+    );
     if index.0.is_some() {
         write!(
             text,

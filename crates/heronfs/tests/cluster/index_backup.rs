@@ -380,3 +380,49 @@ fn export_of_another_cluster_is_refused() {
     destroy_indexes(&cluster, &[0, 1, 2]);
     import_index(&cluster, "data", "data.age").expect_failure(2, "the export is of cluster");
 }
+
+fn wait_for_superseded_indexes(cluster: &TestCluster, peer_count: usize) {
+    wait_until(|| {
+        let output = String::from_utf8(cluster.run(&["peers"]).expect_success()).unwrap();
+        (output.matches("superseded indexes").count() == peer_count).then_some(()).ok_or(output)
+    });
+}
+
+#[test]
+fn write_that_a_forced_recovery_has_lost_returns_with_the_superseded_index() {
+    let mut cluster = TestCluster::start(5);
+    let (recipient, content) = (create_key(&cluster, "key"), generate_content("lost", CHUNK_BYTES));
+    let export_arguments = ["volume", "export", "data", "lost.age", &recipient, "--superseded"];
+    cluster.run(&export_arguments).expect_failure(2, "no live peer keeps a superseded index");
+    wait_for_current_voters(&cluster);
+    cluster.kill_peers(&[0, 1]);
+    cluster.put("/data/lost", &content);
+    cluster.kill_peers(&[2, 3, 4]);
+    cluster.restart_peers(&[0, 1]).unwrap();
+    cluster.run(&["volume", "recover", "data", "--force"]).expect_success();
+    cluster.restart_peers(&[2, 3, 4]).unwrap();
+    wait_for_current_voters(&cluster);
+    assert_eq!(cluster.list_paths("/data"), [""; 0]);
+    wait_for_superseded_indexes(&cluster, 3);
+    cluster.run(&export_arguments).expect_success();
+
+    // These are the steps of the manual.
+    let voters = [0, 1, 2, 3, 4];
+    cluster.kill_peers(&voters);
+    (0..3).for_each(|_| cluster.add_peers(1).unwrap());
+    import_index(&cluster, "data", "lost.age").expect_success();
+    cluster.restart_peers(&voters).unwrap();
+    wait_until(|| {
+        let error = cluster.run(&["ls", "/data", "--timeout=2s"]).get_stderr();
+        error.contains("two conflicting logs").then_some(()).ok_or(error)
+    });
+    cluster.kill_peers(&voters);
+    cluster.run(&["volume", "recover", "data", "--force"]).expect_success();
+    cluster.restart_peers(&voters).unwrap();
+    wait_for_current_voters(&cluster);
+    cluster.assert_content("/data/lost", &content);
+    assert!(cluster.run(&["purge", "/data"]).get_stderr().contains("stay on the disks until"));
+    cluster.run(&["volume", "recover", "data", "--confirm"]).expect_success();
+    wait_for_superseded_indexes(&cluster, 0);
+    cluster.assert_content("/data/lost", &content);
+}

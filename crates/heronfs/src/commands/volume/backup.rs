@@ -27,6 +27,9 @@ pub struct ExportArguments {
     /// The public key of an offline key from `age-keygen`; repeat it for several keys
     #[arg(long = "recipient", required = true, value_name = "PUBLIC_KEY")]
     recipients: Vec<String>,
+    /// Export the latest index that a forced recovery has superseded, with the writes that it has lost
+    #[arg(long)]
+    superseded: bool,
 }
 
 #[derive(Args)]
@@ -65,7 +68,7 @@ fn parse_recipient(text: &str) -> Result<Box<dyn Recipient>, UsageError> {
 }
 
 pub async fn export_index(arguments: ExportArguments, context: &Context) -> anyhow::Result<()> {
-    let ExportArguments { volume, file: path, recipients } = arguments;
+    let ExportArguments { volume, file: path, recipients, superseded } = arguments;
     let recipients: Vec<_> =
         recipients.iter().map(|it| parse_recipient(it.trim())).collect::<Result<_, _>>()?;
     let encryptor = Encryptor::with_recipients(recipients.iter().map(Box::as_ref))
@@ -82,7 +85,11 @@ pub async fn export_index(arguments: ExportArguments, context: &Context) -> anyh
     let directory = absolute_path.parent().unwrap_or(&absolute_path);
     let file = tempfile::NamedTempFile::new_in(directory).with_context(describe_failure)?;
     let mut output = encryptor.wrap_output(BufWriter::new(file)).with_context(describe_failure)?;
-    let summary = context.connect().await?.export_index(volume.as_volume(), &mut output).await?;
+    let client = context.connect().await?;
+    let summary = match superseded {
+        true => client.export_superseded_index(volume.as_volume(), &mut output).await?,
+        false => client.export_index(volume.as_volume(), &mut output).await?,
+    };
     let save_file = || {
         let file = output.finish()?.into_inner()?;
         file.as_file().sync_all()?;

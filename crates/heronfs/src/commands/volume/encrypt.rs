@@ -10,6 +10,7 @@ use heronfs_proto::path::Name;
 use serde_json::json;
 
 use super::parse_volume_name;
+use crate::commands::volume_index::report_suspended_reclaim;
 use crate::context::Context;
 use crate::exit::print_error;
 use crate::progress::TransferProgress;
@@ -84,6 +85,7 @@ pub async fn encrypt_volume(arguments: EncryptArguments, context: &Context) -> a
         );
     }
     context.print_record(&record, text)?;
+    report_suspended_reclaim(&client, &volume).await;
     let message = "some data is still plaintext; repeat the command to continue";
     match first_error {
         _ if dry_run || plaintext_count == 0 => Ok(()),
