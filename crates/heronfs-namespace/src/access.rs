@@ -4,6 +4,7 @@ use heronfs_proto::index::{
     IndexError, IndexRequest, IndexResponse, MAX_GRANTS, Mutation, Query, Reply, VolumeInfo,
     WriteRestriction,
 };
+use heronfs_proto::path::VolumePath;
 use heronfs_proto::{Access, FeatureLevel, GrantRemoval, Identity, Role};
 use serde::{Deserialize, Serialize};
 
@@ -254,6 +255,8 @@ impl<T: Table> State<T> {
             true => (self.list_values(keys::grants())?, self.list_values(keys::owners())?),
             false => Default::default(),
         };
+        let mut discards = self.get(&keys::purged_trees())?.unwrap_or_default();
+        discards.extend(self.get(&keys::discarded_until())?.map(|time| (VolumePath::ROOT, time)));
         Ok(VolumeInfo {
             name: self.get_volume()?.name.clone(),
             volume_id: self.get_volume()?.volume_id,
@@ -267,11 +270,12 @@ impl<T: Table> State<T> {
             grants: grants.into_iter().collect(),
             sequence: self.header.sequence,
             changed: self.header.wall_time,
-            discarded_until: self.get(&keys::discarded_until())?,
+            discarded_until: discards.iter().map(|(_, time)| *time).max(),
             is_owner,
             owners,
             snapshot_count: self.header.snapshots.count,
             protection_count: self.header.protection_count,
+            discards,
         })
     }
 }

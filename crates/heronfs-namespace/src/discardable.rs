@@ -57,6 +57,7 @@ impl WritableState<'_> {
             && let Some((key, version)) = self.find_uncounted_version(self.header.clock)?
         {
             let entry = self.get_retired_entry(version)?.entry;
+            self.charge_version(&entry)?;
             self.add_discardable_references(&entry, 1)?;
             self.put(keys::discard_cursor(), &key.bytes)?;
             work_count += 1 + entry.blobs.len();
@@ -66,6 +67,7 @@ impl WritableState<'_> {
 
     /// Call it before the version `entry`, whose item is `key`, releases its blobs.
     pub fn uncount_version(&mut self, key: &QueueKey<VersionId>, entry: &Entry) -> Result<()> {
+        self.charge_version(entry)?;
         if key.bytes <= self.get_discard_cursor()? {
             self.add_discardable_references(entry, -1)?;
         }

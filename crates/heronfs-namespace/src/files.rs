@@ -70,8 +70,15 @@ impl WritableState<'_> {
                     }
                 }
                 if self.is_superseded_by(&node.entry, destination.open_file) {
-                    entry.superseded_since = Some(node.entry.get_first_commit_time());
-                    self.supersede_version(&location, node)?;
+                    if node.entry.version.0 > self.header.last_exported_id {
+                        entry.superseded_since = Some(node.entry.get_first_commit_time());
+                        self.supersede_version(&location, node)?;
+                    } else {
+                        self.detach_entry(&location, &node)?;
+                        let retirement =
+                            self.build_retirement(&location, RetirementCause::Replacement);
+                        self.retire_exported_version(node, retirement)?;
+                    }
                 } else {
                     self.delete_entry(&location, node, RetirementCause::Replacement)?;
                 }

@@ -124,6 +124,11 @@ pub(crate) fn superseded_references(blob_id: BlobId) -> Key<u64> {
     from_tag(101).with_blob(blob_id)
 }
 
+/// A retained version whose references count as superseded ones until the quota may discard it.
+pub(crate) fn uncharged_version(version: VersionId) -> Key<()> {
+    from_tag(105).with_number(version.0)
+}
+
 /// The length of the blobs that only superseded versions use.
 pub(crate) fn superseded_total() -> Key<u64> {
     from_tag(103)
@@ -347,6 +352,11 @@ pub(crate) fn part_total() -> Key<u64> {
 /// The retirement time of the version whose retention ended last. From feature level 2.
 pub(crate) fn discarded_until() -> Key<UnixTime> {
     from_tag(55)
+}
+
+/// From level 4, [`discarded_until`] omits the latest purges. This has it for each of their paths.
+pub(crate) fn purged_trees() -> Key<Vec<(VolumePath, UnixTime)>> {
+    from_tag(106)
 }
 
 /// The records of [`crate::discardable`].

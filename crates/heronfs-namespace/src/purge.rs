@@ -1,6 +1,6 @@
 //! Discards the retained versions of a tree before their retention ends. From feature level 3.
 
-use heronfs_proto::index::{Outcome, VersionCursor};
+use heronfs_proto::index::{Outcome, UnixTime, VersionCursor};
 use heronfs_proto::path::VolumePath;
 
 use crate::ReplayRules;
@@ -10,6 +10,9 @@ use crate::state::WritableState;
 
 /// Reading this many retained versions costs one unit of the work budget.
 const VERSIONS_PER_WORK_UNIT: usize = 8;
+
+/// An earlier purge counts as a discard in the whole volume.
+const MAX_PURGED_TREE_COUNT: usize = 16;
 
 impl WritableState<'_> {
     /// Discards the retained versions and the removed directories at and below `path`, within the work
@@ -23,7 +26,7 @@ impl WritableState<'_> {
         let path = &*self.resolve_anchor(path)?;
         let previous_usage = self.header.usage;
         let mut next = Some(start_after.cloned().unwrap_or(VersionCursor(Vec::new())));
-        let mut superseded_count = 0;
+        let (mut superseded_count, mut purged_until) = (0, None);
         while let Some(cursor) = next.take() {
             // Superseded versions have no history records, and their queue has the higher keys.
             let has_history = self.has_history(path)?;
@@ -47,7 +50,12 @@ impl WritableState<'_> {
                     self.destroy_superseded_version(key, &retired.entry)?;
                     superseded_count += 1;
                 } else {
-                    self.discard_version(key, retired)?;
+                    self.discard_version(key, &retired)?;
+                    if self.rules >= ReplayRules::LEVEL_4 {
+                        purged_until = purged_until.max(Some(retired.retirement.time));
+                    } else if self.rules >= ReplayRules::LEVEL_2 {
+                        self.record_discard(retired.retirement.time)?;
+                    }
                 }
                 if self.work_budget == 0 && self.rules >= ReplayRules::LEVEL_4 {
                     break;
@@ -58,6 +66,7 @@ impl WritableState<'_> {
                 break;
             }
         }
+        purged_until.map_or(Ok(()), |time| self.record_purge(path, time))?;
         let usage = self.header.usage;
         Ok(Outcome::Purged {
             version_count: previous_usage.retained_version_count - usage.retained_version_count
@@ -65,6 +74,20 @@ impl WritableState<'_> {
             freed_bytes: previous_usage.stored_bytes - usage.stored_bytes,
             next,
         })
+    }
+
+    /// Like [`Self::record_discard`], for the tree `path` only.
+    fn record_purge(&mut self, path: &VolumePath, mut time: UnixTime) -> Result<()> {
+        let mut trees = self.get(&keys::purged_trees())?.unwrap_or_default();
+        let expired_until = self.get(&keys::discarded_until())?;
+        time = trees.extract_if(.., |it| it.0 == *path).fold(time, |time, it| time.max(it.1));
+        trees.push((path.clone(), time));
+        trees.retain(|(_, time)| Some(*time) > expired_until);
+        trees.sort_by_key(|(_, time)| *time);
+        if trees.len() > MAX_PURGED_TREE_COUNT {
+            self.record_discard(trees.remove(0).1)?;
+        }
+        Ok(self.put(keys::purged_trees(), &trees)?)
     }
 
     fn has_history(&self, path: &VolumePath) -> Result<bool> {

@@ -121,25 +121,27 @@ impl WritableState<'_> {
         if retired.add_duration(min_age) > self.header.clock {
             return Ok(false);
         }
-        self.discard_version(key, self.get_retired_entry(version)?)?;
+        let retired = self.get_retired_entry(version)?;
+        self.discard_version(key, &retired)?;
+        if self.rules >= ReplayRules::LEVEL_2 {
+            self.record_discard(retired.retirement.time)?;
+        }
         Ok(true)
     }
 
-    /// Destroys the retained version `retired`, whose item in the retention queue is `key`.
+    /// Destroys the retained version `retired`, whose item in the retention queue is `key`. The
+    /// caller records the discard.
     pub fn discard_version(
         &mut self,
         key: QueueKey<VersionId>,
-        retired: RetiredEntry,
+        retired: &RetiredEntry,
     ) -> Result<()> {
         let RetiredEntry { entry, retirement, .. } = retired;
         self.header.usage.retained_version_count -= u64::from(!entry.is_directory());
-        self.uncount_version(&key, &entry)?;
+        self.uncount_version(&key, entry)?;
         self.delete(key)?;
-        self.delete(keys::history_item(&retirement.path, &entry))?;
-        self.destroy_version(&entry)?;
-        if self.rules >= ReplayRules::LEVEL_2 {
-            self.record_discard(retirement.time)?;
-        }
+        self.delete(keys::history_item(&retirement.path, entry))?;
+        self.destroy_version(entry)?;
         self.spend_work(1);
         Ok(())
     }

@@ -5,11 +5,12 @@
 //! that only superseded versions use are not in the volume's stored bytes. It stays readable by its
 //! number for the forced retention, so running reads finish as they would under a full quota.
 //! Those blobs have a limit of their own, the size of the quota, above which the oldest versions go.
-//! From level 4, a version that an export lists as current is retained like any other.
+//! From level 4, a version that an export lists as current is retained like any other, but it is
+//! charged only from the time at which the quota may discard it.
 
 use std::time::Duration;
 
-use heronfs_proto::index::{Entry, OpenFileCommit, RetirementCause, VersionId};
+use heronfs_proto::index::{Entry, OpenFileCommit, Retirement, RetirementCause, VersionId};
 
 use crate::error::{Result, StorageError};
 use crate::keys;
@@ -25,12 +26,10 @@ impl<T: Table> State<T> {
         Ok(item.map(|(_, (superseded, _))| superseded.add_duration(self.get_forced_retention())))
     }
 
-    /// Returns whether `commit` supersedes the version `replaced`.
+    /// Returns whether `commit` supersedes the version `replaced`, unless an export lists that.
     pub fn is_superseded_by(&self, replaced: &Entry, commit: Option<OpenFileCommit>) -> bool {
         let writer = commit.map(|commit| commit.open_file_id.get_digest());
-        writer.is_some()
-            && replaced.implicit_writer == writer
-            && replaced.version.0 > self.header.last_exported_id
+        writer.is_some() && replaced.implicit_writer == writer
     }
 }
 
@@ -55,9 +54,31 @@ impl WritableState<'_> {
             let retirement = self.get_retired_entry(version)?.retirement;
             self.add_superseded_references(&node.entry, -1)?;
             self.delete(key)?;
-            self.retire_version(node, retirement)?;
+            self.retire_exported_version(node, retirement)?;
         }
         Ok(())
+    }
+
+    /// Retains `node`, which would be superseded if no export listed it.
+    pub fn retire_exported_version(&mut self, node: Node, retirement: Retirement) -> Result<()> {
+        if self.header.quota_bytes.is_some() && !self.header.retention.is_zero() {
+            self.add_superseded_references(&node.entry, 1)?;
+            self.put(keys::uncharged_version(node.entry.version), &())?;
+        }
+        self.retire_version(node, retirement)
+    }
+
+    /// Charges the retained version `entry` to the quota, if [`Self::retire_exported_version`] has not.
+    pub fn charge_version(&mut self, entry: &Entry) -> Result<()> {
+        if entry.implicit_writer.is_none()
+            || self.get(&keys::uncharged_version(entry.version))?.is_none()
+        {
+            return Ok(());
+        }
+        self.delete(keys::uncharged_version(entry.version))?;
+        // The volume may now exceed its quota without a commit.
+        self.put(keys::discard_marker(), &())?;
+        self.add_superseded_references(entry, -1)
     }
 
     /// Removes the file `node` from `location` without retaining it.

@@ -104,16 +104,30 @@ fn implicit_commit_that_an_export_lists_is_retained_like_any_other() {
 }
 
 #[test]
-#[should_panic(expected = "QuotaExceeded")]
 fn open_file_that_fits_the_quota_still_does_after_an_export() {
-    let mut group = Group::create_volume();
-    group.apply_mutation(Mutation::SetQuota(Some(150))).unwrap();
-    for _ in 0..3 {
-        assert!(commit_open_file(&mut group, 1, true).is_ok(), "it fails before the export");
+    for (is_replaced_first, ends_retention) in [(false, false), (true, false), (false, true)] {
+        let mut group = Group::create_volume();
+        group.apply_mutation(Mutation::SetQuota(Some(150))).unwrap();
+        let [.., exported] = [(); 3].map(|()| commit_open_file(&mut group, 1, true).unwrap());
+        let sequence = group.get_volume_info().sequence;
+        if is_replaced_first {
+            commit_open_file(&mut group, 1, true).unwrap();
+        }
+        group.apply_mutation(Mutation::RetainExported { sequence }).unwrap();
+        for _ in 0..5 {
+            commit_open_file(&mut group, 1, true).unwrap();
+            group.advance_time(MIN_FORCED_RETENTION / 6);
+            assert_eq!(list_retained_versions(&group)[0], exported.version);
+        }
+        if ends_retention {
+            group.apply_mutation(Mutation::SetRetention(Duration::ZERO)).unwrap();
+        }
+        // The quota now charges the version, and discards it like any other.
+        group.advance_time(MIN_FORCED_RETENTION / 2);
+        commit_open_file(&mut group, 1, true).unwrap();
+        group.run_maintenance();
+        assert_eq!((list_retained_versions(&group), group.get_usage().stored_bytes), (vec![], 100));
     }
-    let sequence = group.get_volume_info().sequence;
-    group.apply_mutation(Mutation::RetainExported { sequence }).unwrap();
-    commit_open_file(&mut group, 1, true).unwrap();
 }
 
 #[test]

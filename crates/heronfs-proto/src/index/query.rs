@@ -387,6 +387,23 @@ pub struct VolumeInfo {
     /// The number of protected directories.
     #[serde(default)]
     pub protection_count: u64,
+    /// Trees that together contain every discarded version, each with its own `discarded_until`. A voter
+    /// of release 0.3.0 lists none.
+    #[serde(default)]
+    pub discards: Vec<(VolumePath, UnixTime)>,
+}
+
+impl VolumeInfo {
+    /// Returns [`Self::discarded_until`] for the versions that can have been at or below one of `trees`.
+    pub fn get_discard_time(&self, trees: &[VolumePath]) -> Option<UnixTime> {
+        if self.discards.is_empty() {
+            return self.discarded_until;
+        }
+        let overlaps = |path: &VolumePath| {
+            trees.iter().any(|it| it.strip_prefix(path).or(path.strip_prefix(it)).is_some())
+        };
+        self.discards.iter().filter(|(path, _)| overlaps(path)).map(|(_, time)| *time).max()
+    }
 }
 
 /// What the root group knows of a volume.

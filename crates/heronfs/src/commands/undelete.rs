@@ -185,8 +185,8 @@ async fn select_removals(
     let mut current = find_tree_entries(client, remote, &entries).await?;
     current.extend(databases.iter());
     // `--within` asks for whatever is retained.
-    let discarded_until = client.get_volume_info(&remote.volume).await?.discarded_until;
-    let gap = discarded_until
+    let gap = (client.get_volume_info(&remote.volume).await?)
+        .get_discard_time(std::slice::from_ref(&remote.path))
         .filter(|&until| since.is_none() && !entries.is_empty() && is_within_pause(until, time));
     let gaps = SpillList::from_iter(gap.map(|until| build_incomplete_error(remote, until)));
     Ok(Selection { entries, current, time, gaps })

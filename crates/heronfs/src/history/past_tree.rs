@@ -191,7 +191,7 @@ impl PastTree {
             let listings = RefCell::default();
             let list_path =
                 |path| list_tree(client, root.with_path(path), (&root.path, time), &listings);
-            let results = stream::iter(paths).map(list_path);
+            let results = stream::iter(paths.clone()).map(list_path);
             results.buffer_unordered(MAX_CONCURRENT_REQUESTS).try_collect::<()>().await?;
             renames = RenameLog::load(client, root, time).await?;
             if renames.find_trees(&root.path).1 == rename_count {
@@ -199,7 +199,7 @@ impl PastTree {
                 let discarded_until = if info.retention.is_zero() {
                     Some(info.changed)
                 } else {
-                    info.discarded_until
+                    info.get_discard_time(&paths)
                 };
                 let discarded_until = discarded_until.filter(|&until| until > time);
                 return Ok(Self {

@@ -397,6 +397,23 @@ fn undelete_prefers_a_file_to_the_directory_that_it_followed() {
 }
 
 #[test]
+fn purge_makes_only_its_own_tree_incomplete() {
+    let cluster = TestCluster::start(3);
+    for path in ["/data/run/file", "/data/other/file", "/data/other/purged"] {
+        cluster.put(path, b"content");
+    }
+    cluster.run(&["rm", "-r", "/data/run"]).expect_success();
+    let arguments = ["undelete", "-r", "/data/run", "--dry-run", "--json"];
+    let time = cluster.run(&arguments).expect_json_lines().pop().unwrap()["time"].clone();
+    cluster.run(&["rm", "-r", "/data/other"]).expect_success();
+    cluster.run(&["purge", "/data/other/purged"]).expect_success();
+    let time = time.as_str().unwrap();
+    cluster.run(&["restore", "-r", "/data/run", "--at", time, "--dry-run"]).expect_success();
+    cluster.run(&["undelete", "-r", "/data/run"]).expect_success();
+    cluster.run(&["undelete", "-r", "/data/other"]).expect_failure(3, "incomplete");
+}
+
+#[test]
 fn undelete_reports_a_tree_whose_first_removals_are_discarded() {
     let cluster = TestCluster::start(3);
     cluster.put("/data/run/discarded", b"discarded");
