@@ -17,7 +17,7 @@ const MAX_CONCURRENT_CALLS: usize = 512;
 /// The result of [`Client::get_upgrade_status`].
 #[derive(Clone, Debug)]
 pub struct UpgradeStatus {
-    /// The level that the root group has committed.
+    /// The level that the root group has committed, also in a log that it has lost since.
     pub finalized_level: FeatureLevel,
     /// The peers that answered.
     pub peers: Vec<PeerRelease>,
@@ -80,6 +80,11 @@ impl Client {
                 Err(_) => unreachable_peers.push(contact),
             }
         }
+        // An imported root index can predate the finalization. Peers have level 2 without one.
+        let known_levels = peers.iter().map(|peer| peer.levels.finalized);
+        let finalized_level = known_levels
+            .filter(|level| *level > FeatureLevel::LEVEL_2)
+            .fold(finalized_level, Ord::max);
         Ok(UpgradeStatus { finalized_level, peers, unreachable_peers })
     }
 

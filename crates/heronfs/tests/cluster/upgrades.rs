@@ -247,6 +247,24 @@ fn exports_of_feature_level_3_restore_a_cluster_without_its_indexes() {
         paths.map(|path| cluster.run(&["cat", path]).expect_success())
     };
     let expected = read_files();
+    import_archived_exports(&cluster);
+    assert!(read_files() == expected);
+}
+
+#[test]
+fn import_of_an_export_from_before_the_finalization_keeps_the_feature_level() {
+    let cluster = TestCluster::start_with(7, |options| {
+        extract_archive("feature-level-3.tar.xz", &options.directory);
+    });
+    cluster.run(&["upgrade", "finalize"]).expect_success();
+    import_archived_exports(&cluster);
+    let status = cluster.run(&["upgrade", "status", "--json"]).expect_json();
+    assert_eq!(status["feature_level"], FeatureLevel::MAX.0);
+    assert_eq!(status["is_finalization_due"], false);
+}
+
+/// Replaces every index with the exports in the archive of feature level 3.
+fn import_archived_exports(cluster: &TestCluster) {
     let all_peers = Vec::from_iter(0..cluster.peers().len());
     cluster.kill_peers(&all_peers);
     for peer in cluster.peers().iter().filter(|peer| !peer.is_enrolled()) {
@@ -259,5 +277,4 @@ fn exports_of_feature_level_3_restore_a_cluster_without_its_indexes() {
             ["volume", "import", volume, &get_path(name), "--identity", &get_path("key")];
         cluster.run(&arguments).expect_success();
     }
-    assert!(read_files() == expected);
 }
