@@ -34,3 +34,21 @@ def test_rename_during_fsck_hides_no_file(cluster, tree, suffix):
     cluster.run("mv", f"{path}-renamed", path)
     totals = json.loads(lines[-1])
     assert (exit_code, totals["file_count"]) == (0, DIRECTORY_COUNT * FILES_PER_DIRECTORY)
+
+
+@pytest.mark.parametrize("retention", ["1h", "0s"])
+def test_move_across_the_listing_hides_and_repeats_no_file(cluster, tree, retention):
+    cluster.run("volume", "retention", "data", retention)
+    cluster.run("mv", f"{tree}/38", f"{tree}/39/directory")
+    moves = {"39/directory": "00/directory", "39/999": "00/file", "00/0": "37/file"}
+    with cluster.start("fsck", tree, "--all", "--json") as process:
+        lines = [process.stdout.readline() for _ in range(FILES_PER_DIRECTORY)]
+        for source, destination in moves.items():
+            cluster.run("mv", f"{tree}/{source}", f"{tree}/{destination}")
+        lines += process.stdout.readlines()
+        exit_code = process.wait(TIMEOUT_S)
+    for source, destination in moves.items():
+        cluster.run("mv", f"{tree}/{destination}", f"{tree}/{source}")
+    cluster.run("mv", f"{tree}/39/directory", f"{tree}/38")
+    totals = json.loads(lines[-1])
+    assert (exit_code, totals["file_count"]) == (0, DIRECTORY_COUNT * FILES_PER_DIRECTORY)

@@ -20,7 +20,7 @@ use heronfs_proto::{ChunkBitmap, ChunkId, Hash, MIN_COPIES, SegmentId};
 pub use self::copy_cache::CopyCache;
 pub use self::copy_counter::CopyCounter;
 use self::copy_counter::{ConfirmedCopies, has_minimum};
-use self::listing::{Batch, PARTS_PER_BATCH};
+use self::listing::{Batch, PARTS_PER_BATCH, Selection};
 use crate::error::expect_reply;
 use crate::sequence::{Copies, list_file_chunks};
 use crate::{Client, ErrorKind, Result};
@@ -119,7 +119,16 @@ impl Client {
         path: &RemotePath,
         is_counted: Arc<dyn Fn(&Holder) -> bool + Send + Sync>,
     ) -> impl Stream<Item = Result<FileHealth>> + Send + Unpin + use<> {
-        self.run_check(path, is_counted, None)
+        self.run_check(path, Selection::Files, is_counted, None)
+    }
+
+    /// Like [`Self::check_files_on_holders`], for the retained versions at and below `path`.
+    pub fn check_retained_versions(
+        &self,
+        path: &RemotePath,
+        is_counted: Arc<dyn Fn(&Holder) -> bool + Send + Sync>,
+    ) -> impl Stream<Item = Result<FileHealth>> + Send + Unpin + use<> {
+        self.run_check(path, Selection::RetainedVersions, is_counted, None)
     }
 
     /// Like [`Self::check_files`], but a segment with 3 holders in `cache` has those copies, without a
@@ -129,7 +138,7 @@ impl Client {
         path: &RemotePath,
         cache: &CopyCache,
     ) -> impl Stream<Item = Result<FileHealth>> + Send + Unpin + use<> {
-        self.run_check(path, Arc::new(|_| true), Some(cache.clone()))
+        self.run_check(path, Selection::Files, Arc::new(|_| true), Some(cache.clone()))
     }
 
     /// Counts the copies of the segments that have fewer than 3 holders in `cache`, without a listing.
@@ -182,6 +191,7 @@ impl Client {
     fn run_check(
         &self,
         path: &RemotePath,
+        selection: Selection,
         is_counted: Arc<dyn Fn(&Holder) -> bool + Send + Sync>,
         cache: Option<CopyCache>,
     ) -> impl Stream<Item = Result<FileHealth>> + Send + Unpin + use<> {
@@ -191,7 +201,7 @@ impl Client {
             // The listing runs ahead in its own task, because each page needs the previous one.
             let (mut sender, batches) = mpsc::channel(1);
             let listing = spawn_task(async move {
-                if let Err(error) = client.list_batches(root, &mut sender).await {
+                if let Err(error) = client.list_batches(root, selection, &mut sender).await {
                     let _ = sender.send(Err(error)).await;
                 }
             });

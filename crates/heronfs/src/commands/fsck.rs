@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::pin::pin;
+use std::sync::Arc;
 
 use clap::Args;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -36,6 +37,7 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
     let mut check = Check {
         output: context.open_output(),
         summary: FsckSummary::default(),
+        retained_summary: FsckSummary::default(),
         lists_all: all,
         outage,
         checked_volumes: Vec::new(),
@@ -106,6 +108,7 @@ async fn list_all_volumes(client: &Client) -> Result<Vec<Name>, Error> {
 struct Check {
     output: Output,
     summary: FsckSummary,
+    retained_summary: FsckSummary,
     lists_all: bool,
     outage: Option<Outage>,
     checked_volumes: Vec<Name>,
@@ -113,14 +116,28 @@ struct Check {
 
 impl Check {
     async fn check_tree(&mut self, client: &Client, root: &RemotePath) -> anyhow::Result<()> {
-        let mut files = match &self.outage {
-            Some(outage) => outage.check_files(client, root).left_stream(),
-            None => client.check_files(root).right_stream(),
+        let is_counted = match &self.outage {
+            Some(outage) => outage.build_holder_filter(),
+            None => Arc::new(|_: &_| true),
         };
+        let mut files = client.check_files_on_holders(root, is_counted.clone());
         while let Some(file) = files.try_next().await? {
             self.summary.add_file(&file);
             if self.lists_all || file.is_at_risk() {
                 self.write_file(&file)?;
+            }
+        }
+        // A lost file that was restored from a backup is such a version, so they leave the exit code alone.
+        let mut versions = client.check_retained_versions(root, is_counted);
+        while let Some(file) = versions.try_next().await? {
+            self.retained_summary.add_file(&file);
+            if file.is_unreadable() {
+                let (version, verb) =
+                    (file.entry.version, if self.outage.is_some() { "would be" } else { "is" });
+                print_message(format_args!(
+                    "retained version {version} of {} {verb} unreadable",
+                    file.path
+                ));
             }
         }
         self.checked_volumes.push(root.volume.clone());
@@ -174,6 +191,7 @@ impl Check {
             at_risk_file_count,
             unreadable_file_count,
         } = self.summary;
+        let retained = &self.retained_summary;
         let mut record = json!({
             "file_count": file_count,
             "size": file_bytes,
@@ -181,6 +199,9 @@ impl Check {
             "at_risk_file_count": at_risk_file_count,
             "unreadable_file_count": unreadable_file_count,
             "refusing_index_count": refusing_index_count,
+            "retained_version_count": retained.file_count,
+            "at_risk_retained_version_count": retained.at_risk_file_count,
+            "unreadable_retained_version_count": retained.unreadable_file_count,
         });
         let mut text = format!(
             "{file_count} files ({}): {}\n\
@@ -188,6 +209,12 @@ impl Check {
             Size(file_bytes),
             format_histogram(&copy_histogram)
         );
+        if retained.file_count > 0 {
+            text += &format!(
+                "\n{} retained versions: {} below {MIN_COPIES} copies, {} unreadable",
+                retained.file_count, retained.at_risk_file_count, retained.unreadable_file_count
+            );
+        }
         self.outage.inspect(|outage| outage.extend_totals(&mut record, &mut text));
         self.output.write_record(&record, text)?;
         self.output.finish()?;

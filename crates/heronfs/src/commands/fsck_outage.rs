@@ -4,10 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use clap::Args;
-use futures::Stream;
-use heronfs_client::{Client, Error, FileHealth};
+use heronfs_client::{Client, Error};
 use heronfs_proto::consensus::MIN_VOTER_COUNT;
-use heronfs_proto::path::RemotePath;
+use heronfs_proto::control::Holder;
 use heronfs_proto::{PeerId, RingKey};
 use serde_json::{Value, json};
 
@@ -75,17 +74,10 @@ impl Outage {
         }))
     }
 
-    /// Checks the files of `root` on the peers that stay on.
-    pub fn check_files(
-        &self,
-        client: &Client,
-        root: &RemotePath,
-    ) -> impl Stream<Item = Result<FileHealth, Error>> + Unpin + use<> {
+    /// Returns whether a holder stays on.
+    pub fn build_holder_filter(&self) -> Arc<dyn Fn(&Holder) -> bool + Send + Sync> {
         let peer_ids = self.remaining_peer_ids.clone();
-        client.check_files_on_holders(
-            root,
-            Arc::new(move |it| peer_ids.contains(&it.contact.peer_id)),
-        )
+        Arc::new(move |it| peer_ids.contains(&it.contact.peer_id))
     }
 
     /// Returns the number of checked indexes that would be unavailable or read-only.

@@ -205,6 +205,22 @@ fn cancellation_ends_a_waiting_retire() {
 }
 
 #[test]
+fn cancellation_ends_a_retire_that_has_not_reached_the_peer_yet() {
+    let (cluster, runtime) = (TestCluster::start(4), Runtime::new().unwrap());
+    let (client, address) = (create_admin_client(&cluster, &runtime), cluster.peers()[0].address());
+    let result = runtime.block_on(async {
+        let mut retirement = std::pin::pin!(client.retire_peer(address, |_| {}));
+        // The peer answers its first request before the next one on that connection.
+        assert!(futures::poll!(&mut retirement).is_pending());
+        client.get_peer_status(address).await.unwrap();
+        client.cancel_retirement(address).await.unwrap();
+        retirement.await
+    });
+    assert!(result.unwrap_err().to_string().contains("was cancelled"));
+    assert!(!is_retiring(&cluster));
+}
+
+#[test]
 fn retire_does_not_count_a_peer_without_space() {
     let cluster = TestCluster::start(3);
     let _full_peer = start_limited_peer(&cluster, "--capacity=1KB");
@@ -356,4 +372,23 @@ fn cached_check_asks_only_about_new_files_and_the_segments_of_forgotten_holders(
     cache.forget_holders(&holder_ids.pop_last().into_iter().collect());
     assert!(!runtime.block_on(client.recheck_segments(&cache)).unwrap());
     assert_eq!(list_unreadable_paths(), ["/data/checked", "/data/new"]);
+}
+
+#[test]
+fn fsck_reports_a_lost_retained_version() {
+    let cluster = TestCluster::start(3);
+    let version =
+        cluster.put("/data/file", &generate_content("old", CHUNK_BYTES))["version"].clone();
+    let old_chunks =
+        Vec::from_iter(cluster.peers().iter().flat_map(|it| it.list_chunks().unwrap()));
+    cluster.put("/data/file", &generate_content("new", CHUNK_BYTES));
+    let count_versions = |expected_message: &str| {
+        let finished = cluster.run(&["fsck", "/data", "--json"]);
+        assert!(finished.get_stderr().contains(expected_message), "{}", finished.get_stderr());
+        let totals = finished.expect_json();
+        ["retained_version_count", "unreadable_retained_version_count"].map(|it| totals[it].clone())
+    };
+    assert_eq!(count_versions(""), [1, 0]);
+    old_chunks.iter().for_each(|chunk| fs::remove_file(&chunk.path).unwrap());
+    assert_eq!(count_versions(&format!("version {version} of /data/file")), [1, 1]);
 }
