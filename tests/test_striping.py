@@ -126,3 +126,21 @@ def test_s3_stripes_an_object_and_each_large_part(cluster):
         for name in ("object", "parts"):
             assert_striped_content(cluster, name, content)
             assert s3.get_object(Bucket="data", Key=name)["Body"].read() == content
+
+
+@pytest.mark.skipif("HERONFS_0_2_BINARY" not in os.environ, reason="it needs release 0.2.0")
+def test_fsck_of_release_0_2_finds_a_lost_chunk_of_a_truncated_file(tmp_path):
+    (tmp_path / "source").write_bytes(os.urandom(CONTENT_BYTES))
+    with (
+        start_cluster(tmp_path / "cluster", 3, "--chunk-size", "64KiB") as cluster,
+        cluster.start_mount(tmp_path / "mount"),
+    ):
+        cluster.run("put", tmp_path / "source", "/data/file")
+        os.truncate(tmp_path / "mount/data/file", 15 * MIB)
+        for expected_code in 0, 4:
+            for path in "/data", "/data/file":
+                argv = [os.environ["HERONFS_0_2_BINARY"], "fsck", path]
+                assert subprocess.run(argv, env=cluster.environment).returncode == expected_code
+            # An unstriped file of that size would not use these chunks.
+            for chunk in cluster.directory.glob("peers/*/data/chunks/*.25[6-9].*"):
+                chunk.unlink()

@@ -2,6 +2,7 @@
 
 mod call_window;
 mod driver;
+mod earlier_entries;
 mod feature_levels;
 mod host_link;
 mod link;

@@ -278,10 +278,12 @@ impl LinkDriver {
                 Frame::Request { call_id, request } => {
                     let (required_level, mut request) = detach_required_level(request);
                     let timeout = request.get_timeout_mut().copied();
-                    let Some(responder) = Responder::new(self.link.clone(), call_id, timeout)
+                    let Some(mut responder) = Responder::new(self.link.clone(), call_id, timeout)
                     else {
                         continue;
                     };
+                    responder.unstriped_chunk_size = (release.is_below(FeatureLevel::LEVEL_3))
+                        .then(|| network.parameters().chunk_size);
                     if let Some(cause) =
                         release.find_denial_cause(&request, network.get_feature_level())
                     {

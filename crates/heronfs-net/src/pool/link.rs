@@ -5,13 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use heronfs_proto::control::{CallError, Request, Response};
-use heronfs_proto::{BootTime, PeerId};
+use heronfs_proto::{BootTime, ChunkSize, PeerId};
 use heronfs_routing::ConnectionState;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, SetOnce, oneshot};
 use tokio::time::Instant;
 
 use super::call_window::CallWindows;
+use super::earlier_entries::convert_striped_entries;
 use super::feature_levels::attach_required_level;
 use super::wire::{EncodedFrame, Frame, SendError, SendQueue};
 
@@ -190,6 +191,8 @@ pub struct Responder {
     deadline: Option<BootTime>,
     /// The reason to send in place of a response; `None` once the response is queued.
     abandon_cause: Option<String>,
+    /// The cluster's chunk size, if the caller does not know striped blobs.
+    pub(super) unstriped_chunk_size: Option<ChunkSize>,
 }
 
 impl Responder {
@@ -204,7 +207,13 @@ impl Responder {
             false => format!("more than {MAX_CALLS_PER_CONNECTION} requests are unanswered"),
         };
         let deadline = timeout.map(|timeout| BootTime::now() + timeout);
-        is_admitted.then_some(Self { link, call_id, deadline, abandon_cause: Some(cause) })
+        is_admitted.then_some(Self {
+            link,
+            call_id,
+            deadline,
+            abandon_cause: Some(cause),
+            unstriped_chunk_size: None,
+        })
     }
 
     /// Returns whether the request's timeout has passed or its connection has ended.
@@ -214,7 +223,10 @@ impl Responder {
     }
 
     /// Queues `response`. Never blocks.
-    pub fn reply(mut self, response: Response) {
+    pub fn reply(mut self, mut response: Response) {
+        if let Some(chunk_size) = self.unstriped_chunk_size {
+            convert_striped_entries(&mut response, chunk_size);
+        }
         let frame = Frame::Response { call_id: self.call_id, response }.encode();
         let result = frame.and_then(|frame| self.link.queue_frame(frame));
         self.abandon_cause = result.err().map(|error| format!("response not sent: {error}"));
