@@ -83,6 +83,7 @@ pub struct Lookup {
     /// A peer with a neighbor has answered. Until then the lookup waits for slow peers.
     has_ring_answer: bool,
     rejection: Option<RoutingError>,
+    rejecting_seeds: BTreeSet<SocketAddr>,
     last_error: Option<String>,
     hedge_timer: HedgeTimer,
     straggler_deadline: Option<BootTime>,
@@ -162,6 +163,7 @@ impl Lookup {
             has_reply: false,
             has_ring_answer: false,
             rejection: None,
+            rejecting_seeds: BTreeSet::new(),
             last_error: None,
             hedge_timer: HedgeTimer::new(now, router, CallClass::Locate, subject.ring_key()),
             straggler_deadline: None,
@@ -183,7 +185,8 @@ impl Lookup {
 
     /// Describes why there is no answer yet.
     pub(crate) fn describe_failure(&self) -> String {
-        match &self.last_error {
+        let rejection = self.rejection.as_ref().map(ToString::to_string);
+        match rejection.as_ref().or(self.last_error.as_ref()) {
             _ if self.has_reply && self.subject.is_routed_by_index_peers() => format!(
                 "no index peer near ring key {:016x} answered; `heronfs peers` lists the live ones",
                 self.key.0
@@ -396,8 +399,22 @@ impl Lookup {
                 CallError::Rejected(_) => RoutingError::Rejected(cause.clone()),
                 _ => RoutingError::Unsupported(cause.clone()),
             });
+            self.rejecting_seeds.insert(target.address);
             self.straggler_deadline.get_or_insert(now + STRAGGLER_TIMEOUT);
         }
+    }
+
+    /// Returns whether the rejection is the cluster's. One seed of several may be of another cluster or have
+    /// a wrong clock, while the others are off. A host name can have an address of each family.
+    fn is_rejection_confirmed(&self) -> bool {
+        let is_confirmed = |rejecting: &SocketAddr| {
+            let seeds = self.router.list_seeds();
+            let others =
+                seeds.iter().filter(|it| *it != rejecting && it.is_ipv4() == rejecting.is_ipv4());
+            others.clone().next().is_none()
+                || others.clone().any(|it| self.rejecting_seeds.contains(it))
+        };
+        self.rejecting_seeds.iter().any(is_confirmed)
     }
 
     /// Finishes if the answers suffice, and otherwise issues the calls that are due.
@@ -414,9 +431,10 @@ impl Lookup {
                 self.ask_seeds(now);
             }
         }
+        let is_overdue = self.straggler_deadline.take_if(|deadline| *deadline <= now).is_some();
         let is_settled = is_complete
             || self.calls.iter_pending().next().is_none()
-            || self.straggler_deadline.take_if(|deadline| *deadline <= now).is_some()
+            || is_overdue
             || self.deadline <= now;
         if !is_settled {
             return;
@@ -441,7 +459,10 @@ impl Lookup {
                 }
             }
             self.calls.finish(Ok(answer));
-        } else if let Some(error) = self.rejection.take().filter(|_| !self.has_reply) {
+        } else if !self.has_reply
+            && self.is_rejection_confirmed()
+            && let Some(error) = self.rejection.take()
+        {
             self.calls.finish(Err(error));
         } else if self.deadline <= now {
             self.abort();

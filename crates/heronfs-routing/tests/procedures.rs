@@ -304,6 +304,30 @@ fn denial_of_a_lookup_is_final_only_if_no_peer_answers() {
 }
 
 #[test]
+fn rejection_by_one_seed_in_an_outage_is_not_final() {
+    let ring = RingModel::new(100);
+    for outage in [TIMEOUT / 2, 2 * TIMEOUT] {
+        let mut driver = ScriptedDriver::default();
+        let call =
+            IndexCall::new(driver.now, &ring.create_router(), Group::Root, build_query(), TIMEOUT);
+        let outcome =
+            driver.run_procedure(call, |now, target, request| match target.address.port() {
+                0 => Some(Err(CallError::Rejected("unknown issuer".to_owned()))),
+                _ if now - BootTime::ZERO < outage => {
+                    Some(Err(CallError::Unreachable("off".to_owned())))
+                }
+                _ => ring.answer_call(target, request),
+            });
+        match outcome {
+            Err(RoutingError::Unavailable { cause, .. }) if outage > TIMEOUT => {
+                assert!(cause.contains("unknown issuer"), "{cause}")
+            }
+            outcome => assert!(outcome.is_ok() && outage < TIMEOUT, "{outcome:?}"),
+        }
+    }
+}
+
+#[test]
 fn rejection_is_final_at_once_unless_another_seed_accepts() {
     let ring = RingModel::new(100);
     for accepting_seed in [None, Some(4)] {
