@@ -116,6 +116,27 @@ def test_copy_has_a_directory_that_is_moved_within_its_source(cluster, prefix, t
     raise AssertionError("no copy was stopped before its last page")
 
 
+@pytest.mark.parametrize("command", ["checksum", "check"])
+def test_directory_that_is_moved_behind_a_listing_fails_the_command(
+    cluster, prefix, tmp_path, command
+):
+    # Their names fill the pipe long before the listing reaches the last directory.
+    fillers = {f"movies/{index:0100}": b"" for index in range(8 * PAGE_LENGTH)}
+    write_files(tmp_path / "source", {"done/first": b"", "staging/run/result": b"a", **fillers})
+    source = f"/data/{prefix}/source"
+    cluster.run("put", "-r", tmp_path / "source", source)
+    (tmp_path / "empty").mkdir()
+    arguments = {"checksum": ["-r", source], "check": [f"heronfs:{source}", tmp_path / "empty"]}
+    argv = [BINARY, command, *arguments[command]]
+    with subprocess.Popen(
+        argv, env=cluster.environment, stdout=subprocess.PIPE, stderr=subprocess.STDOUT
+    ) as process:
+        output = process.stdout.readline()
+        cluster.run("mv", f"{source}/staging/run", f"{source}/done/run")
+        output += process.stdout.read()
+    assert b"was moved" in output or b"staging/run/result" in output
+
+
 def test_put_of_a_command_keeps_a_mode_that_is_set_while_it_runs(cluster, directory):
     directory.write_remote("file", b"old")
     script = 'chmod 600 "$0" && echo secret'

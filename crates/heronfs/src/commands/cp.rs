@@ -10,8 +10,7 @@ use futures::future::try_join;
 use futures::{TryStreamExt, stream};
 use heronfs_client::{Client, Error, ErrorKind, OpenOptions, WriteOptions, repeat_expired_upload};
 use heronfs_proto::index::{
-    Attributes, DEFAULT_DIRECTORY_MODE, Entry, EntryKind, IndexError, ListedEntry, UnixTime,
-    VersionId,
+    Attributes, DEFAULT_DIRECTORY_MODE, Entry, EntryKind, IndexError, ListedEntry, VersionId,
 };
 use heronfs_proto::path::{RemotePath, VolumePath};
 use tokio::sync::RwLock;
@@ -23,7 +22,7 @@ use crate::remote_target::RemoteTarget;
 use crate::transfer::{
     ItemOutcome, TransferSummary, follow_replacements, isolate_unavailable_file,
 };
-use crate::tree::list_recent_renames;
+use crate::tree::MoveDetector;
 
 const MAX_CONCURRENT_COPIES: usize = 64;
 /// A copy between volumes buffers its read and its write.
@@ -66,8 +65,7 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
         let error = Error::from(IndexError::AlreadyExists(from.to_string()));
         return Err(anyhow::Error::from(error).context(format!("cannot copy {from} into itself")));
     }
-    let start_time = UnixTime::now();
-    let renames = list_recent_renames(&client, &from, start_time).await?;
+    let move_detector = MoveDetector::start(&client, &from).await?;
     let may_replace = !client.stat(&to).await.is_err_and(|it| it.kind() == ErrorKind::NotFound);
     copy_entry(&client, &from, &entry, &to, may_replace).await?;
     let copy_descendant = &async |ListedEntry { path, entry }| {
@@ -114,10 +112,7 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
     let results = client.list(&from, true).err_into().map_ok(prepare_copy);
     let concurrency = if is_transfer { MAX_CONCURRENT_TRANSFERS } else { MAX_CONCURRENT_COPIES };
     let mut summary = TransferSummary::collect(results.try_buffer_unordered(concurrency)).await?;
-    // The cursor of a listing is a path, so it misses an entry that is moved behind it.
-    let later_renames = list_recent_renames(&client, &from, start_time).await?;
-    if let Some(rename) = later_renames.last().filter(|&it| Some(it) != renames.last()) {
-        let path = from.with_path(rename.destination.clone());
+    if let Some(path) = move_detector.find_move().await? {
         let error =
             anyhow!("{path} was moved during the copy, which may lack it; repeat the command");
         summary.add_all(stream::iter([Err(error)])).await?;

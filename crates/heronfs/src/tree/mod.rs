@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::content::{compare_content, compare_local_file, hash_local_file, hash_remote_file};
 pub use self::patterns::{Pattern, PatternSet};
-pub use self::remote_listing::list_recent_renames;
+pub use self::remote_listing::{MoveDetector, list_recent_renames};
 pub use self::walk::{Step, TreeWalk, WalkOptions, stream_pairs};
 use crate::spill::SortKey;
 

@@ -29,6 +29,30 @@ pub async fn list_recent_renames(
     Ok(renames)
 }
 
+/// The cursor of a listing is a path, so it misses an entry that is moved behind it. This detects that.
+pub struct MoveDetector<'a> {
+    client: &'a Client,
+    root: &'a RemotePath,
+    start_time: UnixTime,
+    last_rename: Option<RenameRecord>,
+}
+
+impl<'a> MoveDetector<'a> {
+    /// Precedes the listing of `root`.
+    pub async fn start(client: &'a Client, root: &'a RemotePath) -> Result<Self, Error> {
+        let start_time = UnixTime::now();
+        let last_rename = list_recent_renames(client, root, start_time).await?.pop();
+        Ok(Self { client, root, start_time, last_rename })
+    }
+
+    /// Returns the new path of an entry that has moved within the tree since the start.
+    pub async fn find_move(&self) -> Result<Option<RemotePath>, Error> {
+        let rename = list_recent_renames(self.client, self.root, self.start_time).await?.pop();
+        let rename = rename.filter(|it| Some(it) != self.last_rename.as_ref());
+        Ok(rename.map(|it| self.root.with_path(it.destination)))
+    }
+}
+
 /// All entries whose keys are above `start_after` and at most `last_key`, except those already taken.
 #[derive(Default)]
 struct Page {

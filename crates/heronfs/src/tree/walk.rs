@@ -2,14 +2,15 @@
 
 use std::iter;
 
-use anyhow::{Context as _, anyhow};
+use anyhow::{Context as _, anyhow, bail};
 use futures::{Stream, StreamExt, stream};
 use heronfs_client::Client;
+use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, spawn_blocking};
 
 use super::local_listing::LocalListing;
-use super::remote_listing::RemoteListing;
+use super::remote_listing::{MoveDetector, RemoteListing};
 use super::{EntryKey, Listing, Location, Node, Pair, PatternSet, Root};
 
 /// [`stream_pairs`] sends this many pairs at once.
@@ -157,6 +158,12 @@ pub fn stream_pairs(
 ) -> (impl Stream<Item = anyhow::Result<Pair>>, JoinHandle<anyhow::Result<()>>) {
     let ((sender, mut batches), client) = (mpsc::channel(4), client.clone());
     let task = spawn_blocking(move || {
+        let (runtime, mut move_detectors) = (Handle::current(), Vec::new());
+        for root in iter::once(&source).chain(&destination) {
+            if let Root::Remote(path, _) = root {
+                move_detectors.push(runtime.block_on(MoveDetector::start(&client, path))?);
+            }
+        }
         let mut walk = TreeWalk::open(&client, &source, destination.as_ref(), options)?;
         let convert_step = |step| match step {
             Step::Pair(pair) => Some(Ok(pair)),
@@ -171,9 +178,15 @@ pub fn stream_pairs(
             let pairs = steps.filter_map(|step| step.map(convert_step).transpose());
             let batch: Vec<_> = pairs.take(BATCH_LENGTH).collect::<Result<_, _>>()?;
             if batch.is_empty() || sender.blocking_send(batch).is_err() {
-                return Ok(());
+                break;
             }
         }
+        for detector in move_detectors {
+            if let Some(path) = runtime.block_on(detector.find_move())? {
+                bail!("{path} was moved during the listing, which may lack it; repeat the command");
+            }
+        }
+        Ok(())
     });
     (stream::poll_fn(move |context| batches.poll_recv(context)).flat_map(stream::iter), task)
 }
