@@ -3,6 +3,7 @@
 import errno
 import fcntl
 import os
+import re
 import subprocess
 from contextlib import ExitStack
 
@@ -192,3 +193,18 @@ def test_file_is_protected_only_after_the_last_write_of_a_mount(cluster, mount, 
         file.close()
         cluster.run("unprotect", f"/{prefix}")
     assert cluster.run("cat", f"/{prefix}/written").stdout == expected
+
+
+def test_deletion_of_one_of_two_snapshots_with_one_name_can_be_repeated(cluster, prefix):
+    path = f"/data/{prefix}/run"
+    for name in path, f"{path}-new":
+        cluster.run("mkdir", "-p", name)
+        cluster.run("snapshot", "create", name, "daily")
+    cluster.run("rm", "-r", path)
+    cluster.run("mv", f"{path}-new", path)
+    refusal = cluster.run("snapshot", "delete", path, "daily", check=False)
+    assert refusal.returncode == 2
+    older, younger = re.findall(r"daily~\d+", refusal.stderr.decode())
+    results = [cluster.run("snapshot", "delete", path, older, check=False) for _ in range(2)]
+    assert [result.returncode for result in results] == [0, 3]
+    cluster.run("ls", f"{path}/.snap/{younger}")

@@ -3,7 +3,7 @@
 mod difference;
 mod restoration;
 
-use futures::{Stream, StreamExt, TryFutureExt, stream};
+use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
 use heronfs_proto::FeatureLevel;
 use heronfs_proto::index::{
     ListedEntry, MAX_PAGE_LENGTH, Mutation, Outcome, Page, Query, Reply, Snapshot,
@@ -27,8 +27,20 @@ impl Client {
     }
 
     /// Deletes a snapshot. The index then frees the versions that nothing else has. Owners only.
+    ///
+    /// If several have `name`, it must be `NAME~NUMBER`, so that a repeat cannot delete the next one.
     pub async fn delete_snapshot(&self, directory: &RemotePath, name: &Name) -> Result<()> {
         self.require_level_3("a snapshot").await?;
+        let mut snapshots: Vec<_> = self.list_snapshots(directory, false).try_collect().await?;
+        snapshots.retain(|it| it.name.as_str().split('~').next() == Some(name.as_str()));
+        if snapshots.len() > 1 {
+            let aliases =
+                Vec::from_iter(snapshots.iter().map(|it| format!("{name}~{}", it.snapshot_id.0)));
+            return Err(crate::Error::InvalidArgument(format!(
+                "several snapshots of {directory} have that name; give one of {}, the oldest first",
+                aliases.join(", ")
+            )));
+        }
         let mutation =
             Mutation::DeleteSnapshot { directory: directory.path.clone(), name: name.clone() };
         self.mutate(&directory.volume, mutation).await?;
