@@ -249,6 +249,9 @@ def test_parameters_of_a_presigned_url_act_as_headers(s3, s3_endpoint, prefix):
     for expected_status, query in [
         (501, "x-amz-server-side-encryption=AES256"),
         (400, "x-amz-checksum-crc32=AAAAAQ%3D%3D"),
+        (400, f"X-Amz-Content-Sha256={hashlib.sha256(b'b').hexdigest()}"),
+        (200, f"X-Amz-Content-Sha256={hashlib.sha256(b'a').hexdigest()}"),
+        (200, "X-Amz-Content-Sha256=UNSIGNED-PAYLOAD"),
         (200, "x-amz-checksum-crc32=AAAAAA%3D%3D&x-amz-meta-run=17&x-id=PutObject"),
     ]:
         url = presign_url("PUT", f"{s3_endpoint}/{BUCKET}/{prefix}?{query}")

@@ -66,6 +66,9 @@ impl S3Route for Adapter {
     async fn call(&self, mut request: S3Request<Body>) -> S3Result<S3Response<Body>> {
         let credentials = request.credentials.take().ok_or_else(|| s3_error!(AccessDenied))?;
         let uri = move_parameters_to_headers(&request.uri, &mut request.headers)?;
+        if request.method == Method::PUT && !request.headers.contains_key(COPY_SOURCE_HEADER) {
+            declare_payload_hash(&request.uri, &mut request.headers);
+        }
         let mut body = std::mem::take(&mut request.input);
         if request.method == Method::POST && parse_query(&uri).any(|(name, _)| name == "delete") {
             let document = expand_cdata_sections(&read_xml_body(&request, body).await?)?;
@@ -118,6 +121,15 @@ fn move_parameters_to_headers(uri: &Uri, headers: &mut HeaderMap) -> S3Result<Ur
         }
     }
     format!("{}?{}", uri.path(), query.finish()).parse().map_err(S3Error::internal_error)
+}
+
+/// Adds the SHA-256 of the body in a presigned `uri` as a checksum. `s3s` verifies only that of a header.
+fn declare_payload_hash(uri: &Uri, headers: &mut HeaderMap) {
+    let hashes = parse_query(uri).filter(|it| it.0.eq_ignore_ascii_case("x-amz-content-sha256"));
+    for hash in hashes.filter_map(|(_, value)| hex_simd::decode_to_vec(&*value).ok()) {
+        let value = base64_simd::STANDARD.encode_to_string(hash).parse();
+        headers.append("x-amz-checksum-sha256", value.expect("Base64 is a valid header value"));
+    }
 }
 
 fn select_parsed_headers(headers: &HeaderMap) -> HeaderMap {
