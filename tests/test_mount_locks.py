@@ -18,6 +18,7 @@ import pytest
 from local_cluster import TIMEOUT_S, wait_until
 from lock_helpers import LOCK_KINDS, LockProcess, run_local_call, set_lock, wait_for_lock
 from mount_helpers import READ_METHODS, ByteReader, expect_errno, is_stale, run_shell
+from test_mount_replaced_files import send_bytes
 
 
 @pytest.fixture
@@ -413,6 +414,21 @@ def test_hdf5_writer_excludes_a_reader_on_another_mount(paths):
     subprocess.run(["flock", "--shared", paths[1], "true"], timeout=TIMEOUT_S, check=True)
     with h5py.File(paths[0]) as first, h5py.File(paths[1]) as second:
         assert first["value"][()] == second["value"][()] == 7
+
+
+def test_former_holder_loses_the_pages_of_a_later_one_at_its_release(paths):
+    paths[0].write_bytes(b"a")
+    with open(paths[0], "rb", 0) as former, open(paths[0], "rb", 0) as holder:
+        fcntl.flock(former, fcntl.LOCK_SH)
+        assert former.read() == b"a"
+        fcntl.flock(former, fcntl.LOCK_UN)
+        replace_under_lock(paths[1], b"b")
+        fcntl.flock(holder, fcntl.LOCK_SH)
+        assert holder.read() == b"b"
+        fcntl.flock(holder, fcntl.LOCK_UN)
+        assert send_bytes(former.fileno(), 0) == "ESTALE"
+        fcntl.flock(former, fcntl.LOCK_SH)
+        assert send_bytes(former.fileno(), 0) == b"b"
 
 
 @pytest.mark.xfail(strict=True, reason="a descriptor that has had a lock is expected to take one")

@@ -167,6 +167,14 @@ impl Handle {
         self.flags.contains(OFlags::WRONLY | OFlags::APPEND) && !self.is_synchronous()
     }
 
+    /// Returns the time of its only `read`, if it has requested no lock and has the flags of SQLite's `open`,
+    /// which has `O_NOFOLLOW` since version 3.31.
+    pub(super) fn find_only_read(&self) -> Option<BootTime> {
+        let Usage::OneRead(time) = self.usage else { return None };
+        let has_flags = self.flags & (OFlags::NOFOLLOW | OFlags::NONBLOCK) == OFlags::NOFOLLOW;
+        (has_flags && self.lock_use == LockUse::None).then_some(time)
+    }
+
     pub(super) fn refuses_reads(&self) -> bool {
         self.view >= View::Outdated || self.error.is_some()
     }
@@ -396,12 +404,9 @@ impl InodeState {
     }
 
     /// If `handle` is a SQLite connection that has taken no lock yet, returns when it has read the header. It
-    /// takes a lock before any other access. Since version 3.31, its `open` has `O_NOFOLLOW`.
+    /// takes a lock, or calls `read` again, before any other access.
     pub(super) fn find_header_read(&self, handle: &Handle) -> Option<BootTime> {
-        let Usage::OneRead(time) = handle.usage else { return None };
-        let has_flags = handle.flags & (OFlags::NOFOLLOW | OFlags::NONBLOCK) == OFlags::NOFOLLOW;
-        (has_flags && handle.lock_use == LockUse::None && self.readership == Readership::Sqlite)
-            .then_some(time)
+        handle.find_only_read().filter(|_| self.readership == Readership::Sqlite)
     }
 
     /// Returns whether a new page could reach a handle that has seen other bytes. Its `read` asks the

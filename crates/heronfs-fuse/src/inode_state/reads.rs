@@ -81,9 +81,13 @@ impl InodeState {
         let (now, handle) = (self.now, self.get_reading_handle(handle_id)?);
         handle.usage = if handle.usage == Usage::None { Usage::OneRead(now) } else { Usage::Reads };
         self.kernel_cache.page_readers.insert(thread_id);
-        // The first `read` of each descriptor must reach the daemon.
-        let needs_request =
-            |it: &Handle| it.is_writer() || it.refuses_reads() || it.usage < Usage::Paged;
+        // The first `read` of each descriptor must reach the daemon, as must that which ends an idle connection.
+        let needs_request = |it: &Handle| {
+            it.is_writer()
+                || it.refuses_reads()
+                || it.usage < Usage::Paged
+                || it.find_only_read().is_some()
+        };
         let is_stable = self.draft.is_none()
             && !self.handles.values().any(needs_request)
             && !self.kernel_cache.has_pending_update();

@@ -9,8 +9,8 @@ use fuser::Errno;
 use heronfs_client::{Entry, EntryKind, File, VersionId};
 use heronfs_proto::BootTime;
 
-use super::handles::LockUse;
-use super::{ALL_PAGES, DraftKind, InodeState, Link, VersionFile};
+use super::handles::{LockUse, View};
+use super::{ALL_PAGES, DraftKind, InodeState, Link, Readership, VersionFile};
 use crate::errno::Result;
 use crate::lock_table::Lock;
 
@@ -167,6 +167,13 @@ impl InodeState {
         (self.link == Link::Linked && self.draft.is_none())
             && handles.clone().any(|handle| self.find_header_read(handle).is_some())
             && handles.all(|it| self.find_header_read(it).is_some() || it.lock_use != LockUse::None)
+    }
+
+    /// Returns whether a readable handle has seen other bytes, and may use a page without a lock. SQLite
+    /// takes one first.
+    pub(crate) fn has_outdated_reader(&self) -> bool {
+        self.readership != Readership::Sqlite
+            && self.handles.values().any(|it| it.is_readable() && it.view == View::Outdated)
     }
 
     /// Follows a grant that has found the node removed.

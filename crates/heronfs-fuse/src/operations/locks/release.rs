@@ -10,6 +10,7 @@ use heronfs_proto::index::IndexError;
 use super::{FileReference, FileSystem, get_lock_target};
 use crate::errno::{Result, translate_error};
 use crate::inode::Inode;
+use crate::inode_state::ALL_PAGES;
 use crate::lock_table::{Lock, LockOwnerId, WHOLE_FILE};
 use crate::queue::is_outage;
 
@@ -39,7 +40,9 @@ impl FileSystem {
         match self.remove_locks(&inode, range, is_selected) {
             Some(reference) => {
                 let _ = self.wait_for_exited_processes(Some(&inode)).await;
-                Box::pin(self.finish_release(&reference)).await
+                let result = Box::pin(self.finish_release(&reference)).await;
+                self.drop_holders_pages(inode_number).await;
+                result
             }
             None => Ok(()),
         }
@@ -64,7 +67,9 @@ impl FileSystem {
         let _ = self.finish_fence(&reference.target).await;
         let result = commit.await;
         drop(index_lock);
-        result.and(Box::pin(self.finish_release(&reference)).await)
+        let result = result.and(Box::pin(self.finish_release(&reference)).await);
+        self.drop_holders_pages(inode.number).await;
+        result
     }
 
     /// Ends the locks that were taken through `handle_id`: at once for this mount, and in a task for
@@ -77,6 +82,8 @@ impl FileSystem {
         let is_selected = |lock: &Lock| lock.handle_id == handle_id;
         let Some(reference) = self.remove_locks(inode, WHOLE_FILE, is_selected) else { return };
         self.record_release_at_close(inode, &reference.target, handle_id);
+        let (file_system, inode_number) = (self.clone(), inode.number);
+        tokio::spawn(async move { file_system.drop_holders_pages(inode_number).await });
         tokio::spawn(async move {
             let file = &reference.file;
             if reference.file_system.prepare_delayed_release(&reference).await {
@@ -141,6 +148,15 @@ impl FileSystem {
         let mut locks = self.locks.lock();
         let has_removed = locks.table.remove_locks(&target, &range, is_selected);
         has_removed.then(|| self.register_file(&mut locks, target))
+    }
+
+    /// Follows a release. A former holder that has seen other bytes could map the pages of this one.
+    async fn drop_holders_pages(&self, inode_number: u64) {
+        let Ok(inode) = self.get_inode(inode_number) else { return };
+        let has_outdated_reader = inode.lock_state().has_outdated_reader();
+        if has_outdated_reader && self.list_locks(&inode).is_empty() {
+            self.drop_pages(&inode, ALL_PAGES).await;
+        }
     }
 
     /// Follows a change of the lock table. An outage of the index is no error.
