@@ -1,6 +1,8 @@
 """Several daemons on one host."""
 
+import shutil
 import subprocess
+from contextlib import suppress
 
 import pytest
 
@@ -64,8 +66,33 @@ def test_detached_daemon_leaves_the_mount_of_its_successor(cluster, tmp_path):
             holder.wait()
 
 
-@pytest.mark.xfail(strict=True, reason="the kernel gives each mount its own device number")
-def test_move_to_the_same_path_on_another_mount_keeps_the_file(directory, second_directory):
+@pytest.mark.parametrize("arguments", ["{0}/file {1}/file", "file {1}", "-t {1} {link}/file"])
+@pytest.mark.parametrize("writer", ["command", "source", "destination"])
+def test_move_to_the_same_path_on_another_mount_keeps_the_file(
+    directory, second_directory, tmp_path, arguments, writer
+):
+    if writer == "command":
+        directory.write_remote("file", b"content")
+    else:
+        ((directory if writer == "source" else second_directory) / "file").write_bytes(b"content")
+    (tmp_path / "link").symlink_to(directory.path)
+    arguments = arguments.format(directory.path, second_directory, link=tmp_path / "link")
+    assert subprocess.run(["mv", *arguments.split()], cwd=directory.path, check=False).returncode
+    assert directory.read_remote("file") == b"content"
+
+
+def test_move_to_another_mount_replaces_an_equal_file_elsewhere(directory, second_directory):
+    (directory / "other").mkdir()
     directory.write_remote("file", b"content")
-    subprocess.run(["mv", directory / "file", second_directory / "file"], check=False)
+    subprocess.run(["cp", "-p", directory / "file", directory / "other"], check=True)
+    subprocess.run(["mv", directory / "file", second_directory / "other/file"], check=True)
+    assert not directory.has_remote("file")
+    assert directory.read_remote("other/file") == b"content"
+
+
+@pytest.mark.xfail(strict=True, reason="the removal of the source is that of any other program")
+def test_copy_and_removal_between_mounts_keep_the_file(directory, second_directory):
+    directory.write_remote("file", b"content")
+    with suppress(OSError):
+        shutil.move(directory / "file", second_directory / "file")
     assert directory.has_remote("file")

@@ -4,11 +4,12 @@ import itertools
 import os
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import pytest
 
-from local_cluster import BINARY, TIMEOUT_S
+from local_cluster import BINARY, TIMEOUT_S, pause_processes, start_cluster
 from test_sync import read_tree, write_tree
 
 SOURCE = {"a/new": b"new", "a/same": b"same", "changed": b"longer", "empty": None, "link": "a"}
@@ -71,3 +72,22 @@ def test_failed_system_call_gives_an_error_or_an_equal_tree(
             if not any(list(executor.map(run_with_failure, range(start, start + BATCH_LENGTH)))):
                 break
     assert start > 30, "hardly any call was intercepted"
+
+
+def test_read_error_of_the_spool_hides_no_queued_commit(injector, tmp_path):
+    spool = tmp_path / "spool"
+    with start_cluster(tmp_path / "cluster", 3) as cluster, ExitStack() as stack:
+        options = "--cache-dir", spool, "--timeout", "2s"
+        stack.enter_context(cluster.start_mount(tmp_path / "mount", *options))
+        descriptor = os.open(tmp_path / "mount/data/output", os.O_WRONLY | os.O_CREAT)
+        os.write(descriptor, b"content")
+        stack.enter_context(pause_processes(cluster.list_peer_process_ids()))
+        with suppress(OSError):
+            os.close(descriptor)
+        for index in itertools.count(1):
+            argv = [injector, spool, str(index), BINARY, "recovery", "list", "--cache-dir", spool]
+            result = subprocess.run(argv, capture_output=True, text=True, timeout=TIMEOUT_S)
+            assert result.returncode != 0 or "/data/output" in result.stdout, result.stderr
+            if "injected EIO" not in result.stderr:
+                break
+    assert index > 10 and "queued" in result.stdout

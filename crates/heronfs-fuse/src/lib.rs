@@ -18,6 +18,7 @@ mod interruption;
 mod lock_requests;
 mod lock_table;
 mod mount_point;
+mod move_sources;
 mod operations;
 mod private_directory;
 mod processes;
@@ -153,7 +154,7 @@ pub async fn serve_mount(
     let unmount_watch = file_system.unmount_watch.get_or_init(|| unmount_watch);
     let mut unmounter = session.unmount_callable();
     if !options.is_read_only {
-        file_system.start_queue();
+        file_system.start_queue()?;
     }
     // Not a blocking task: the session of a detached mount lasts until its last file is closed,
     // and the runtime would wait for that.

@@ -149,6 +149,18 @@ pub(crate) fn search_mount_point((major, minor): (u32, u32)) -> Option<PathBuf> 
     })
 }
 
+/// Returns the mount point and the device of each mount of heronfs.
+pub(crate) fn list_heronfs_mounts() -> Vec<(PathBuf, (u32, u32))> {
+    let table = std::fs::read("/proc/self/mountinfo").unwrap_or_default();
+    let parse_line = |line: &[u8]| {
+        let fields = Vec::from_iter(line.split(|&byte| byte == b' '));
+        fields.windows(2).find(|it| *it == [b"-", FILE_SYSTEM_TYPE.as_bytes()])?;
+        let (major, minor) = str::from_utf8(fields.get(2)?).ok()?.split_once(':')?;
+        Some((decode_path(fields.get(4)?)?, (major.parse().ok()?, minor.parse().ok()?)))
+    };
+    table.split(|&byte| byte == b'\n').filter_map(parse_line).collect()
+}
+
 /// In the table of mounts, each backslash starts the three octal digits of a byte.
 fn decode_path(escaped_path: &[u8]) -> Option<PathBuf> {
     let mut pieces = escaped_path.split(|&byte| byte == b'\\');

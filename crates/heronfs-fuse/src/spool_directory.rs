@@ -19,7 +19,8 @@ use parking_lot::Mutex;
 use rustix::fs::{IFlags, ioctl_getflags, ioctl_setflags};
 
 use crate::private_directory::{
-    FILE_MODE, create_private_directory, exempt_files_from_cleanup, list_private_directories,
+    FILE_MODE, create_private_directory, exempt_files_from_cleanup, list_entries,
+    list_private_directories,
 };
 use crate::queue::record::{BootId, Disk, Part, Record};
 use crate::recovery::RecoveryDirectory;
@@ -85,10 +86,10 @@ pub(crate) struct Run {
 
 impl Run {
     /// Returns the runs that have files below `parent`, oldest first, with the numbers of their drafts.
-    pub(crate) fn list_all(parent: &Path) -> BTreeMap<Self, BTreeSet<u64>> {
+    pub(crate) fn list_all(parent: &Path) -> io::Result<BTreeMap<Self, BTreeSet<u64>>> {
         let mut runs = BTreeMap::<_, BTreeSet<_>>::new();
-        for directory in list_private_directories(parent, SPOOL_DIRECTORY_NAME) {
-            for entry in fs::read_dir(&directory).into_iter().flatten().flatten() {
+        for directory in list_private_directories(parent, SPOOL_DIRECTORY_NAME)? {
+            for entry in list_entries(&directory)? {
                 let file_name = entry.file_name();
                 let mut fields = file_name.to_str().unwrap_or_default().split('.');
                 if let Some(name) = fields.next().and_then(RunName::parse) {
@@ -99,7 +100,7 @@ impl Run {
                 }
             }
         }
-        runs
+        Ok(runs)
     }
 
     fn get_lock_path(&self) -> PathBuf {
@@ -252,7 +253,7 @@ impl SpoolDirectory {
         let parent = std::path::absolute(parent)?;
         let start_run = || {
             let directory = create_private_directory(&parent, SPOOL_DIRECTORY_NAME)?;
-            let last_run = Run::list_all(&parent).pop_last();
+            let last_run = Run::list_all(&parent)?.pop_last();
             let name = RunName {
                 generation: last_run.map_or(0, |(run, _)| run.name.generation + 1),
                 owner,

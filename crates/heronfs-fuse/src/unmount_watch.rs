@@ -49,6 +49,10 @@ impl UnmountWatch {
         })
     }
 
+    pub(crate) fn device_number(&self) -> Option<(u32, u32)> {
+        self.device_number
+    }
+
     /// Returns a path that leads to this mount now, unless it is detached or covered.
     pub(crate) fn find_mount_point(&self) -> Option<PathBuf> {
         let known_path = self.mount_point.lock().clone();

@@ -14,7 +14,8 @@ use super::{FileSystem, RequestedName};
 use crate::errno::{Result, translate_error};
 use crate::inode::{Inode, LockedInode};
 use crate::inode_state::{CommitTrigger, DraftKind};
-use crate::inode_table::Location;
+use crate::inode_table::{Location, derive_inode_number};
+use crate::move_sources::list_move_sources;
 use crate::replies::InodeAttributes;
 
 fn build_options(condition: Condition, mode: Option<u32>) -> WriteOptions {
@@ -72,10 +73,35 @@ impl FileSystem {
             .await)
     }
 
+    /// Returns whether the caller is a `mv` whose source is the file at `location` itself, on another mount.
+    async fn is_source_of_move(&self, name: &RequestedName, location: &Location) -> Option<bool> {
+        let (command_line, directory) = self.processes.find_move_command(name.thread_id)?;
+        let (device, file_name) = (self.unmount_watch.get()?.device_number()?, name.name.clone());
+        let list_sources =
+            move || list_move_sources((&command_line, &directory), &file_name, device);
+        let task = tokio::task::spawn_blocking(list_sources);
+        let sources = tokio::time::timeout(self.client.timeout(), task).await.ok()?.ok()?;
+        let inode = self.lock_inodes().find_by_name(location)?;
+        let parent = self.get_inode(location.parent).ok()?;
+        let [inode_number, parent_number] = [&inode, &parent].map(|it| {
+            derive_inode_number(&it.volume, it.lock_state().entry().node_state().append_base)
+        });
+        let state = inode.lock_state();
+        // A mount has other numbers for its root and for the entries that it has created.
+        Some(sources.iter().any(|it| {
+            (it.inode_number == inode_number || it.parent_number == parent_number)
+                && (it.size, it.modified) == (state.get_length(), state.get_modification_time())
+        }))
+    }
+
     pub(crate) async fn remove_entry(&self, name: RequestedName, mode: RemoveMode) -> Result<()> {
         let (location, path) = &self.resolve_mutable_name(&name)?;
         // A directory that can be removed contains no lock file.
         if mode != RemoveMode::EmptyDirectory {
+            if Box::pin(self.is_source_of_move(&name, location)).await == Some(true) {
+                tracing::warn!(name = location.name, "refusing a move of a file onto itself");
+                return Err(Errno::EINVAL);
+            }
             self.commit_holders_files(location, BootTime::now()).await?;
         }
         // Another client may have stored the name of a new file too, so the index is always asked.

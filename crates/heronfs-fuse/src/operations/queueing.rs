@@ -36,8 +36,8 @@ pub(super) struct QueueTasks {
 
 impl FileSystem {
     /// Takes over what earlier daemons have left, and starts the attempts and the checkpoints.
-    pub(crate) fn start_queue(self: &Arc<Self>) {
-        tokio::task::block_in_place(|| self.adopt_orphans(true));
+    pub(crate) fn start_queue(self: &Arc<Self>) -> std::io::Result<()> {
+        tokio::task::block_in_place(|| self.adopt_orphans(true))?;
         if let used_bytes @ 1.. = self.spool_directory.recovery.get_used_bytes() {
             tracing::warn!(
                 used_bytes,
@@ -54,6 +54,7 @@ impl FileSystem {
             let tasks = join3(attempts, file_system.run_checkpoints(), file_system.run_adoptions());
             stop.run_until_cancelled(tasks).await;
         });
+        Ok(())
     }
 
     /// Leaves the commits that remain after a short wait to the next mount.
@@ -67,10 +68,10 @@ impl FileSystem {
         self.spool_directory.run.remove_lock_file();
     }
 
-    fn adopt_orphans(&self, is_starting: bool) {
+    fn adopt_orphans(&self, is_starting: bool) -> std::io::Result<()> {
         self.queue.adopt_orphans(is_starting, |description, cause| {
             self.record_queue_failure(description, cause);
-        });
+        })
     }
 
     async fn run_adoptions(self: &Arc<Self>) {
@@ -80,7 +81,9 @@ impl FileSystem {
             let _ = spawn_blocking(move || {
                 let _ = file_system.spool_directory.restore_directory();
                 file_system.spool_directory.recovery.remove_unused_origins();
-                file_system.adopt_orphans(false);
+                if let Err(error) = file_system.adopt_orphans(false) {
+                    tracing::error!(%error, "cannot list the commits of earlier mounts");
+                }
                 file_system.remove_ended_sessions();
             })
             .await;

@@ -163,7 +163,7 @@ impl CommitQueue {
         &self,
         is_starting: bool,
         on_failure: impl Fn(&DraftDescription, FailureCause),
-    ) {
+    ) -> std::io::Result<()> {
         let own_name = self.directory.run.name;
         let is_selected = |run: &Run| {
             let is_predecessor = is_starting && run.name.mount_point == own_name.mount_point;
@@ -175,12 +175,13 @@ impl CommitQueue {
                 on_failure(description, FailureCause::Crash);
             }
         };
+        let on_error = |error| tracing::error!("{error}");
         let identify_draft = |record: &DraftRecord| (record.disk.run.name, record.disk.number);
         let adopted = BTreeSet::from_iter(
             self.list_all_commits().iter().map(|it| identify_draft(&it.record)),
         );
         for (description, record) in
-            orphans::collect_orphans(&self.directory, is_selected, on_recovery)
+            orphans::collect_orphans(&self.directory, is_selected, on_recovery, on_error)?
         {
             if !adopted.contains(&identify_draft(&record)) {
                 tracing::info!(path = description.display_path, "continuing an earlier commit");
@@ -194,6 +195,7 @@ impl CommitQueue {
                 on_failure(&description, FailureCause::Crash);
             }
         }
+        Ok(())
     }
 
     /// Returns the commits in `volume`, oldest first.

@@ -11,13 +11,15 @@ use crate::spool_directory::{DraftRecord, Run, SpoolDirectory};
 
 /// Returns the commits of the runs that satisfy `is_selected`, in their order. The drafts that were open
 /// at the end of such a run, or whose record is damaged, become recovery files and go to `on_recovery`.
+/// The error of each draft that cannot be read goes to `on_error`.
 pub(crate) fn collect_orphans(
     directory: &Arc<SpoolDirectory>,
     is_selected: impl Fn(&Run) -> bool,
     on_recovery: impl Fn(&Run, &DraftDescription),
-) -> Vec<(DraftDescription, Arc<DraftRecord>)> {
+    mut on_error: impl FnMut(io::Error),
+) -> io::Result<Vec<(DraftDescription, Arc<DraftRecord>)>> {
     let mut commits = Vec::new();
-    for (run, numbers) in Run::list_all(&directory.parent) {
+    for (run, numbers) in Run::list_all(&directory.parent)? {
         let has_ended = run.has_ended();
         if has_ended {
             run.remove_lock_file();
@@ -40,13 +42,15 @@ pub(crate) fn collect_orphans(
                         io::ErrorKind::NotFound | io::ErrorKind::WouldBlock
                     ) => {}
                 Err(error) => {
-                    tracing::error!(run = %run.name, number, %error, "cannot read an earlier draft");
+                    let message =
+                        format!("cannot read draft {number} of run {}: {error}", run.name);
+                    on_error(io::Error::new(error.kind(), message));
                 }
             }
         }
         commits[start..].sort_by_key(|(description, _)| description.sequence);
     }
-    commits
+    Ok(commits)
 }
 
 /// Returns the description of `record` if that is a commit. Otherwise, if its run `has_ended`, this moves

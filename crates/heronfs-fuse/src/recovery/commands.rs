@@ -100,9 +100,10 @@ impl UnsavedFiles {
     }
 
     /// Returns them, oldest first. The drafts that were open in a crash first become recovery files.
-    pub fn list_files(&self) -> io::Result<Vec<UnsavedFile>> {
+    /// The error of each draft that cannot be read goes to `on_error`.
+    pub fn list_files(&self, on_error: impl FnMut(io::Error)) -> io::Result<Vec<UnsavedFile>> {
         let mut files = Vec::new();
-        for (description, record) in collect_orphans(&self.0, |_| true, |_, _| {}) {
+        for (description, record) in collect_orphans(&self.0, |_| true, |_, _| {}, on_error)? {
             let layout = &description.layout;
             let ranges = RangeSet::from_iter(layout.ranges.iter().cloned());
             files.push(UnsavedFile {
@@ -116,8 +117,8 @@ impl UnsavedFiles {
                 source: Source::Queue(record),
             });
         }
-        let spool_directories = list_private_directories(&self.0.parent, SPOOL_DIRECTORY_NAME);
-        for directory in list_private_directories(&self.0.parent, RECOVERY_DIRECTORY_NAME) {
+        let spool_directories = list_private_directories(&self.0.parent, SPOOL_DIRECTORY_NAME)?;
+        for directory in list_private_directories(&self.0.parent, RECOVERY_DIRECTORY_NAME)? {
             for entry in fs::read_dir(directory)? {
                 files.extend(inspect_recovery_file(entry?.path(), &spool_directories));
             }

@@ -106,7 +106,10 @@ impl RecoveryDirectory {
 
     /// Removes the origins of the recovery files that a user has removed.
     pub(crate) fn remove_unused_origins(&self) {
-        let directories = list_private_directories(&self.parent, RECOVERY_DIRECTORY_NAME);
+        let Ok(directories) = list_private_directories(&self.parent, RECOVERY_DIRECTORY_NAME)
+        else {
+            return;
+        };
         for entry in fs::read_dir(&self.spool_directory).into_iter().flatten().flatten() {
             if let Some(name) = entry.file_name().to_string_lossy().strip_prefix(ORIGIN_PREFIX)
                 && directories.iter().all(|directory| !directory.join(name).exists())

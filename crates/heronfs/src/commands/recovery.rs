@@ -77,9 +77,15 @@ pub async fn run(command: Command, context: &Context) -> anyhow::Result<()> {
     let directory = directory.unwrap_or(DEFAULT_SPOOL_DIRECTORY.as_ref());
     let describe_failure = || format!("cannot read the recovery files in {directory:?}");
     let unsaved = UnsavedFiles::open(directory).with_context(describe_failure)?;
-    let files = unsaved.list_files().with_context(describe_failure)?;
+    let mut first_error = None;
+    let files = unsaved
+        .list_files(|error| first_error = first_error.take().or(Some(error)))
+        .with_context(describe_failure)?;
     match command {
-        Command::List => print_files(&files, context),
+        Command::List => {
+            print_files(&files, context)?;
+            first_error.map_or(Ok(()), Err).with_context(describe_failure)
+        }
         Command::Store { name, remote, force } => {
             let (file, client) = (find_file(&files, &name)?, context.connect().await?);
             let path = remote.clone().or_else(|| file.remote_path.as_ref()?.parse().ok());
