@@ -81,12 +81,16 @@ They came from reading the code and from scenarios.
 
 148 of the scripts ran again on 46406072. Six more failed there, while those real-time runs starved their cores. Three of them were repeated to the end, and passed.
 
+## Leads that a model tried for release 0.4.0
+
+| lead | result |
+|---|---|
+| SQLite with `nolock=1` and `mmap_size` | [It mixed two versions](bugs/unlocked-connection-mixes-versions.md), which is fixed. |
+| A founder's unused reservation gives it an initial log again | Held in `founders_with_unused_reservations_start_no_second_group_beside_peers_without_state`. Any log or removal deletes the reservation, so too few founders can keep one. |
+| A database that is opened between an interrupted `undelete -r` and its repeat lacks its journal | The journal now returns first; `database_returns_only_after_its_journal` passes. |
+| A hidden caller's failed io_uring write erases another host's append | The daemon no longer consults the caller for that truncation, but only the descriptor's flags. `test_failed_direct_write_keeps_the_append_of_another_host` passes; no run hid the caller. |
+| `retire --cancel` during the completion of creations; a rejecting seed in an outage | [Both](bugs/early-cancellation-is-ignored.md) are [fixed](bugs/rejecting-seed-denies-in-outage.md). |
+
 ## Leads that nobody has tried
 
-- SQLite with `nolock=1` and `mmap_size` may let a lookup move an untouched mapping.
-- A founder may keep an unused reservation. If its removal record is evicted, the request that completes a creation could give it an initial log again.
-- `retire --cancel` has no effect while `retire` still completes creations.
-- A program that opens a database between an interrupted `undelete -r` and its repeat sees it without its journal.
-- A query that meets only a rejecting seed in an outage ends as "permission denied".
-- A failed io_uring write of a hidden caller without a mapping or a descriptor of its ring could erase another host's append.
 - Among peers of both releases, `retire` of the last founder of an interrupted creation once had not ended after 60 s.

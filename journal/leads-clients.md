@@ -28,16 +28,20 @@ A model tried these on release 0.3.0. The expected failures are in `tests/test_k
 | Offsets above 4 GiB in an unlinked file of a mount | Held. |
 | `utime` after stores into a mapping; `--cache-dir` below the mount point | [A wrong time](bugs/mapped-stores-undo-modification-time.md), and [a deadlock](bugs/cache-directory-below-mount-point.md). |
 
+## Tried for release 0.4.0
+
+| lead | result |
+|---|---|
+| A read error of the spool directory | [It hid queued commits](bugs/spool-read-error-hides-commits.md), which is fixed. |
+| The payload's SHA-256 in a presigned URL | [It was ignored](bugs/presigned-payload-hash-is-ignored.md), which is fixed. |
+| `check` and `checksum -r` beside a move | [Both omitted the directory](bugs/check-omits-moved-directory.md), which is fixed. |
+| A late CopyObject, CompleteMultipartUpload or DeleteObjects | From reading: they have [the order of PutObject](bugs/timed-out-put-replaces-later-write.md). |
+| `spill.rs` without a checksum; `rm -r` without the root index | [Earlier](bugs/spill-file-is-read-unchecked.md) fixes of this release cover both. |
+
 ## Not tried
 
 All are from reading.
 
-- CopyObject, CompleteMultipartUpload and DeleteObjects could be applied late like a PutObject whose close is lost.
-- `rm -r` with only the root index unavailable for 3 s records no command ID, if the client has not learned the feature level by then.
-- `spill.rs` has no checksum of its own. After a failed writeback, a page that keeps an older state could lose entries silently; one of zeros causes a panic.
-- `Run::list_all` takes a read error of the spool directory for an empty one, so a marker could precede an earlier mount's queued commit.
-- The payload's SHA-256 in the query of a presigned URL becomes a header only after `s3s` has decided whether to verify it.
-- `check` and `checksum -r` list as `cp -r` does, so they could miss a moved directory too.
 - A power cut just after the `close` of a long-open file could leave its checkpoint as a recovery file.
 - On Linux 6.1: `sync MOUNTPOINT` beside an exiting job, and the order in which systemd stops jobs and an fstab entry with `nofail`.
 - The watchdog with thousands of mapped files, and without `openat2`; pages of 16 or 64 KiB.

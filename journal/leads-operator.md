@@ -27,11 +27,15 @@ A model tested these on the release build of 0.3.0. Its finds are the expected f
 | `retire` of a peer with an absent storage directory | It exits 4 as documented, but the peer has begun to retire, and moves its other chunks away. Seen once. |
 | `umount` of a storage directory's disk under the unit | It succeeds, and the peer keeps its chunks through the bind mount of `ReadWritePaths`, without a warning. Seen once. |
 
+## Tried for release 0.4.0
+
+| lead | result |
+|---|---|
+| A repeat of `snapshot delete` | [It deleted a second snapshot](bugs/repeated-deletion-takes-other-snapshot.md), which is fixed. |
+| `volume encrypt` and `purge` during a suspended reclaim | [Both now say so](bugs/purge-hides-suspended-reclaim.md). |
+| `fsck --only-always-on` with an index that accepts no writes; the journals in `snapshot restore` | [Earlier](bugs/snapshot-restore-leaves-later-journal.md) fixes of this release cover both. |
+| `volume import` beside a former voter with a later kept copy | From reading, not fixed: that peer refuses the pages, another takes them, and the copy expires within 7 days as usual. No recovery can start from a kept copy, so a refusal would leave no way to continue. |
+
 ## Not tried
 
-- `volume import` asks only registered voters for a later state. A former voter with a later kept copy refuses the pages, and the client tries the next peer.
-- A repeat of `snapshot delete` after an unknown outcome deletes the younger of two snapshots with one name.
-- `fsck --only-always-on` exits 0 for an index that accepts no writes at present.
-- `volume encrypt` and `purge` report a reclaim that an unconfirmed recovery suspends.
 - The peer exits 0 when logind announces a shutdown, and stays off if that shutdown then fails. A cancelled `shutdown +5` does not stop it.
-- `snapshot restore` orders no SQLite journal, so an interrupted run can combine a database and a journal of different times.
