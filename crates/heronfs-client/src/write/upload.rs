@@ -170,7 +170,12 @@ impl Upload {
         result?;
         // This precedes `finish`, which ends the keep-alives of the upload.
         let reread = move || reread_offset.map(|offset| hash_file(&file, offset)).transpose();
-        let second_hash = join_task(spawn_blocking(reread).await)?.map_err(describe_input_error)?;
+        // One block that was just read is in the page cache, and takes less time than waking a thread.
+        let second_hash = match reread_offset.is_none() || metadata.len() <= BLOCK_BYTES as u64 {
+            true => reread(),
+            false => join_task(spawn_blocking(reread).await)?,
+        };
+        let second_hash = second_hash.map_err(describe_input_error)?;
         let mut content = self.finish().await?;
         if second_hash.is_some_and(|hash| hash != content.blake3()) {
             return Err(build_change_error());
