@@ -5,21 +5,22 @@
 //!
 //! A *sparse* run fetches only the holes of its caller's cache. Its window and its buffer count only those.
 
+mod buffer;
 pub(super) mod preload;
 
-use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use heronfs_proto::BLOCK_BYTES;
+use heronfs_proto::{BLOCK_BYTES, BootTime};
 use tokio::sync::watch;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
-use self::preload::{PRELOAD_BUFFER_BYTES, PreloadState};
+use self::buffer::Buffer;
+use self::preload::{MAX_LEAD_FACTOR, PRELOAD_BUFFER_BYTES, PreloadState};
 use super::ReadStream;
 use super::access_pattern::MAX_GAP_BYTES;
 use super::file::PinnedVersion;
@@ -77,38 +78,6 @@ pub(super) struct Window {
     pub max_speculative_end: u64,
 }
 
-/// The bytes of the run in `range`.
-#[derive(Default)]
-struct Buffer {
-    range: Range<u64>,
-    /// Each with its offset.
-    pieces: VecDeque<(u64, Bytes)>,
-}
-
-impl Buffer {
-    /// `range` must be within one range of the run.
-    fn get_pieces(&self, range: &Range<u64>) -> Option<Vec<Bytes>> {
-        if range.start < self.range.start || range.end > self.range.end {
-            return None;
-        }
-        let first_index = self.pieces.partition_point(|(start, _)| *start <= range.start);
-        let pieces = self.pieces.range(first_index.saturating_sub(1)..);
-        let slice_piece = |(start, piece): &(u64, Bytes)| {
-            let end = piece.len().min((range.end - start) as usize);
-            piece.slice(range.start.saturating_sub(*start) as usize..end)
-        };
-        Some(pieces.take_while(|(start, _)| *start < range.end).map(slice_piece).collect())
-    }
-
-    fn remove_pieces_before(&mut self, offset: u64) {
-        while let Some((start, piece)) =
-            self.pieces.pop_front_if(|(start, piece)| *start + piece.len() as u64 <= offset)
-        {
-            self.range.start = start + piece.len() as u64;
-        }
-    }
-}
-
 #[derive(Default)]
 struct State {
     /// The whole file, unless the run is sparse. The stream delivers them in order, so they never change.
@@ -139,12 +108,8 @@ impl State {
     }
 
     fn open_stream(&mut self, offset: u64) {
-        self.buffer = Buffer { range: offset..offset, ..Buffer::default() };
+        self.buffer = Buffer::new(offset);
         (self.is_open, self.opened_offset, self.read_end) = (true, offset, offset);
-    }
-
-    fn get_pieces(&self, range: &Range<u64>) -> Option<Vec<Bytes>> {
-        self.ranges.contains_range(range).then(|| self.buffer.get_pieces(range))?
     }
 
     /// Returns where the buffer would end without its gaps after the furthest read.
@@ -227,11 +192,19 @@ impl State {
         let length = if is_in_order { range.end - range.start } else { 0 };
         self.skipped_bytes = self.skipped_bytes.saturating_sub(length / divisor);
         self.read_end = self.read_end.max(range.end);
+        self.record_wait();
+    }
+
+    fn record_wait(&mut self) {
+        self.preload.record_wait(self.buffer.range.end < self.read_end, BootTime::now());
     }
 
     fn needs_bytes(&self) -> bool {
-        let end = self.get_window_end().min(self.read_end + self.get_buffer_limit());
-        !self.has_all_bytes() && self.get_position() < end
+        let limit = self.get_buffer_limit();
+        !self.has_all_bytes()
+            && self.get_position()
+                < self.get_window_end().min(self.read_end + MAX_LEAD_FACTOR * limit)
+            && self.buffer.count_bytes_after(self.read_end) < limit
     }
 
     /// Frees the bytes well before `offset` and before each unfinished read.
@@ -249,10 +222,10 @@ impl State {
     fn append_batch(&mut self, batch: Vec<Bytes>) {
         for piece in batch {
             let start = self.ranges.find_next_offset(self.buffer.range.end);
-            let start = start.expect("the stream has only the ranges of the run");
-            self.buffer.range.end = start + piece.len() as u64;
-            self.buffer.pieces.push_back((start, piece));
+            self.buffer
+                .push_piece(start.expect("the stream has only the ranges of the run"), piece);
         }
+        self.record_wait();
         self.remove_passed_pieces(self.read_end.saturating_sub(self.get_buffer_limit()));
     }
 }
@@ -339,8 +312,8 @@ impl RunStream {
             failure_count = state.failure.0;
             // The task is woken for a whole batch, unless the read waits for it.
             let limit = state.get_buffer_limit();
-            let is_low =
-                state.get_position() + limit.min(MAX_BUFFERED_BYTES) / 2 < state.read_end + limit;
+            let buffered_bytes = state.buffer.count_bytes_after(state.read_end);
+            let is_low = buffered_bytes + limit.min(MAX_BUFFERED_BYTES) / 2 < limit;
             !was_open || is_grown || (is_low && state.needs_bytes())
         });
         RunRead { run: self.clone(), range, failure_count }
@@ -357,7 +330,7 @@ pub(super) struct RunRead {
 impl RunRead {
     /// Returns the bytes if they have arrived.
     pub fn get_pieces(&self) -> Option<Vec<Bytes>> {
-        self.run.state.borrow().get_pieces(&self.range)
+        self.run.state.borrow().buffer.get_pieces(&self.range)
     }
 
     /// Returns `None` if the run is short, or the stream has passed the bytes.
@@ -375,7 +348,7 @@ impl RunRead {
         let state = states.wait_for(has_ended).await.expect("`run` has a sender");
         match state.failure.1.clone().filter(|_| has_failed(&state)) {
             Some(error) => Err(error),
-            None => Ok(state.get_pieces(&self.range)),
+            None => Ok(state.buffer.get_pieces(&self.range)),
         }
     }
 }
@@ -513,6 +486,26 @@ mod tests {
     }
 
     #[test]
+    fn loaded_bytes_leave_the_buffer_and_the_lead_is_bounded() {
+        let window = Window { end: 1 << 30, ..Window::default() };
+        let mut state = State { window, ..State::new(1 << 30) };
+        state.preload.is_reader_fast = true;
+        let fill_buffer = |state: &mut State| {
+            while state.needs_bytes() {
+                state.append_batch(vec![vec![0; 1 << 20].into()]);
+            }
+            state.buffer.range.end >> 20
+        };
+        let ends = [0, 10, 20, 30, 40].map(|loaded_mib| {
+            for start in (0..loaded_mib).map(|index| index << 20) {
+                state.buffer.take_pieces(&(start..start + (1 << 20)));
+            }
+            fill_buffer(&mut state)
+        });
+        assert_eq!(ends, [16, 26, 36, 46, 48]);
+    }
+
+    #[test]
     fn sparse_run_serves_and_counts_only_its_holes() {
         let build_block = |index: u64| index << 22..(index << 22) + BLOCK_BYTES as u64;
         let ranges = SparseRanges::from_iter((1..200).map(build_block));
@@ -521,10 +514,10 @@ mod tests {
         state.open_stream(0);
         state.append_batch(Vec::from_iter((1..4).map(|value| vec![value; BLOCK_BYTES].into())));
         assert_eq!(state.get_position(), 3 * BLOCK_BYTES as u64);
-        assert_eq!(state.get_pieces(&build_block(2)).unwrap().concat(), [2; BLOCK_BYTES]);
+        assert_eq!(state.buffer.get_pieces(&build_block(2)).unwrap().concat(), [2; BLOCK_BYTES]);
         let Range { start, end } = build_block(2);
         for range in [start - 1..end, start..end + 1, end..end + 1, start..build_block(3).end] {
-            assert_eq!((state.get_pieces(&range), state.skip_to_read(&range)), (None, None));
+            assert_eq!((state.buffer.get_pieces(&range), state.skip_to_read(&range)), (None, None));
         }
         let starts = [2, 60, 70].map(|index| state.skip_to_read(&build_block(index)));
         assert_eq!(starts, [Some(0), Some(0), None]);

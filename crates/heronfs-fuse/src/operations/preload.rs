@@ -21,7 +21,7 @@ use crate::errno::Result;
 use crate::inode::Inode;
 use crate::watchdog::{Task, encode_range};
 
-/// A run has at most this many whole steps in its buffer.
+/// More of them only contend for the locks of the page cache.
 const MAX_LOADER_COUNT: usize = 4;
 /// The reader, the stream and the replies need cores too.
 const MIN_CORE_COUNT: usize = 4;
@@ -81,7 +81,7 @@ impl FileSystem {
         range: Range<u64>,
         thread_id: u32,
     ) -> Result<Vec<Bytes>> {
-        let pieces = source.get_pieces(&range).ok_or(Errno::EAGAIN)?;
+        let pieces = source.take_pieces(&range).ok_or(Errno::EAGAIN)?;
         let file = self.validate_version_with(inode, AppendPolicy::Defer).await?;
         self.validate_lock_for_read(inode).await?;
         let expiry = get_lease_expiry(file.as_ref());

@@ -24,8 +24,9 @@ use crate::inode_state::ALL_PAGES;
 /// any rename between directories runs. Both calls are therefore repeated.
 const MAX_ATTEMPT_COUNT: usize = 50;
 const RETRY_DELAY: Duration = Duration::from_millis(5);
-/// The kernel truncates a longer advice to the read-ahead of a descriptor with `POSIX_FADV_SEQUENTIAL`.
-const ADVICE_BYTES: u64 = 256 << 10;
+/// Recent kernels load the first length with one request. Older ones truncate an advice to the second, the
+/// read-ahead of a descriptor with `POSIX_FADV_SEQUENTIAL`. An advice for loaded pages sends no request.
+const ADVICE_LENGTHS: [u64; 2] = [1 << 20, 256 << 10];
 /// An encoded range has at most 20 bytes.
 const MAX_HOLE_COUNT: usize = MAX_PACKET_BYTES / 20 - 1;
 
@@ -72,9 +73,11 @@ pub(super) fn load_pages(path: &Path) -> bool {
     let mut reply = [[0; 8]; 2];
     while file.read_exact_at(reply.as_flattened_mut(), 0).is_ok() {
         let [start, end] = reply.map(u64::from_ne_bytes);
-        for offset in (start..end).step_by(ADVICE_BYTES as usize) {
-            let length = NonZero::new(ADVICE_BYTES.min(end - offset));
-            let _ = fadvise(&file, offset, length, Advice::WillNeed);
+        for advice_bytes in ADVICE_LENGTHS {
+            for offset in (start..end).step_by(advice_bytes as usize) {
+                let length = NonZero::new(advice_bytes.min(end - offset));
+                let _ = fadvise(&file, offset, length, Advice::WillNeed);
+            }
         }
     }
     true
