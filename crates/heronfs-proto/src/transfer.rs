@@ -120,6 +120,9 @@ pub struct HolderLoad {
     pub chain_count: u8,
     /// The traffic other than uploads that fills the link.
     pub other_traffic: Option<Contention>,
+    /// The highest recent rate of the link in bytes per second, or 0 if that is not measured.
+    #[serde(default)]
+    pub link_rate: u64,
 }
 
 /// A holder that the writer no longer waits for.

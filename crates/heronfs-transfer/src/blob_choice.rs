@@ -9,21 +9,29 @@
 //! later one at each holder sees the reservation of the other.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use heronfs_proto::transfer::HolderLoad;
-use heronfs_proto::{AvailabilityTier, BlobId, Contact, PeerId, SegmentId};
+use heronfs_proto::{
+    AvailabilityTier, BlobId, CHUNKS_PER_SEGMENT, ChunkSize, Contact, PeerId, SegmentId,
+};
 
 use crate::assignment::{Assignment, Candidate, PeerLoad, balance_holders};
 use crate::chain::Chain;
-use crate::holder_loads::OwnLoads;
+use crate::holder_loads::{HolderLoads, OwnLoads};
 use crate::remote_loads::RemoteLoads;
 use crate::tier_requirement::BEST_TIER_COPY_COUNT;
 
-/// Element `i` is the number of blobs that a writer compares while the best one has a bottleneck above `i + 1`.
-const BLOB_COUNTS: [usize; 2] = [8, 32];
+/// The numbers of blobs that a writer compares in turn. It asks for the first unless its blob is ideal, and
+/// for each further one while the best has a load above [`ACCEPTABLE_LOAD`].
+const BLOB_COUNTS: [usize; 3] = [8, 32, 64];
+/// Where 8 blobs do not avoid sharing a holder with one chain, more hardly do. But a third chain
+/// on a holder is avoidable up to a much higher load, and slows the other two as well.
+const ACCEPTABLE_LOAD: usize = 2;
 /// After this many rounds of queries, the best blob that was reserved is used.
-const MAX_ROUND_COUNT: usize = 16;
-/// Each further chain on the busiest holder of a segment multiplies its cost by this.
+const MAX_ROUND_COUNT: usize = 24;
+/// Among blobs with equal bottlenecks, the one with the lowest cost is tried first. Each further chain on a
+/// holder multiplies its part of that cost by this.
 const LOAD_FACTOR: f64 = 3.0;
 /// Each copy that a segment lacks, in all or on the best tier, multiplies its cost by this.
 const DEFICIT_FACTOR: f64 = 4.0;
@@ -62,6 +70,7 @@ struct BlobPlan {
     segments: Vec<Assignment>,
     /// The highest load of a holder, plus the most copies that a segment lacks. It is 1 at best.
     bottleneck: usize,
+    max_load: usize,
     cost: f64,
     /// The number of rounds whose replies `bottleneck` and `cost` include.
     round_count: Option<usize>,
@@ -72,6 +81,9 @@ struct BlobPlan {
 #[derive(Debug, Default)]
 pub struct BlobChoice {
     swarm_size: usize,
+    /// Whether the upload has begun on the first blob. It would send its first chunks again, and may be too short
+    /// to gain from that. So it stays unless its load is unacceptable, and its bottleneck would fall to two thirds.
+    is_running: bool,
     plans: Vec<BlobPlan>,
     /// The number of elements of [`BLOB_COUNTS`] that were requested.
     batch_count: usize,
@@ -90,6 +102,21 @@ impl BlobChoice {
         Self { swarm_size, ..Self::default() }
     }
 
+    /// Like [`Self::new`], for a stream that has sent a few chunks to the first blob.
+    pub fn for_running_upload(swarm_size: usize) -> Self {
+        Self { is_running: true, ..Self::new(swarm_size) }
+    }
+
+    pub(crate) fn is_running(&self) -> bool {
+        self.is_running
+    }
+
+    /// Returns the chains of the writer that the plans must avoid. A running upload ignores them,
+    /// because its own first chain is among them.
+    pub(crate) fn select_own_loads(&self, loads: &HolderLoads) -> OwnLoads {
+        if self.is_running { OwnLoads::new() } else { loads.take_snapshot() }
+    }
+
     /// Adds a blob, whose spares must satisfy `is_usable`. All blobs have the same number of chains.
     pub(crate) fn add_blob(
         &mut self,
@@ -104,10 +131,24 @@ impl BlobChoice {
             self.best_tier = tiers.get(MIN_TIER_MEMBER_COUNT * segments.len() - 1).copied();
         }
         self.busy_ids.extend(busy_ids);
-        let (bottleneck, cost, round_count, was_reserved) = Default::default();
-        let plan =
-            BlobPlan { blob_id, chains, segments, bottleneck, cost, round_count, was_reserved };
+        let (bottleneck, max_load, cost, round_count, was_reserved) = Default::default();
+        let plan = BlobPlan {
+            blob_id,
+            chains,
+            segments,
+            bottleneck,
+            max_load,
+            cost,
+            round_count,
+            was_reserved,
+        };
         self.plans.push(plan);
+    }
+
+    /// Returns the time for one segment on a typical loaded link, if one has stated its rate.
+    pub(crate) fn estimate_segment_duration(&self, chunk_size: ChunkSize) -> Option<Duration> {
+        let segment_bytes = chunk_size.get_chunk_offset(CHUNKS_PER_SEGMENT);
+        Some(Duration::from_secs_f64(segment_bytes as f64 / self.loads.get_median_rate()? as f64))
     }
 
     /// Records the reply of `peer_id`, or that it is missing.
@@ -122,7 +163,7 @@ impl BlobChoice {
         own_loads: &OwnLoads,
     ) -> (ChoiceStep, Vec<ReservationChange>) {
         let index = self.find_best_plan(own_loads, |_| true);
-        if self.can_gain_from_batch(self.plans[index].bottleneck) {
+        if self.can_gain_from_batch(&self.plans[index]) {
             let missing_count = BLOB_COUNTS[self.batch_count].saturating_sub(self.plans.len());
             self.batch_count += 1;
             return (ChoiceStep::AddBlobs(missing_count), Vec::new());
@@ -137,7 +178,7 @@ impl BlobChoice {
             return (ChoiceStep::Finish, changes);
         }
         // Where the best tier is loaded, its spares would be needed in the next round.
-        if self.plans[index].bottleneck > 1 && self.loads.has_load() {
+        if self.plans[index].bottleneck > 1 && self.loads.has_chains() {
             let candidates = self.plans[index].segments.iter().flat_map(|it| &it.candidates);
             let spares = candidates.filter(|it| self.is_on_best_tier(it)).map(|it| it.contact);
             peers.extend(spares.filter(|it| !self.loads.was_asked(it.peer_id)));
@@ -167,10 +208,12 @@ impl BlobChoice {
         self.best_tier.is_none_or(|tier| peer.tier <= tier)
     }
 
-    /// Returns whether the next batch of blobs is due, and may have one with less than `bottleneck`.
-    fn can_gain_from_batch(&self, bottleneck: usize) -> bool {
-        let acceptable_load = self.batch_count + 1;
-        if self.batch_count == BLOB_COUNTS.len() || bottleneck <= acceptable_load {
+    /// Returns whether the next batch of blobs is due, and may have a better one than `best`.
+    fn can_gain_from_batch(&self, best: &BlobPlan) -> bool {
+        let is_first = self.batch_count == 0 && !self.is_running;
+        let is_sufficient =
+            if is_first { best.bottleneck == 1 } else { best.max_load <= ACCEPTABLE_LOAD };
+        if self.batch_count == BLOB_COUNTS.len() || is_sufficient {
             return false;
         }
         let candidates =
@@ -186,8 +229,8 @@ impl BlobChoice {
             return count_peers(false) >= self.swarm_size + usize::from(segments.len() > 1);
         }
         let copy_count: usize = segments.iter().map(|it| it.holder_count).sum();
-        copy_count <= acceptable_load * count_peers(false)
-            && BEST_TIER_COPY_COUNT * segments.len() <= acceptable_load * count_peers(true)
+        copy_count <= ACCEPTABLE_LOAD * count_peers(false)
+            && BEST_TIER_COPY_COUNT * segments.len() <= ACCEPTABLE_LOAD * count_peers(true)
     }
 
     /// Returns the index of the best plan that `is_eligible`. Replies seldom lower a load, so it
@@ -201,8 +244,13 @@ impl BlobChoice {
         loop {
             let get_rank = |index: usize| {
                 let plan = &self.plans[index];
+                let is_other = self.current_index != Some(index);
                 // The bits of non-negative floats have the same order as their values.
-                (plan.bottleneck, self.current_index != Some(index), plan.cost.to_bits())
+                match self.is_running && index == 0 {
+                    true if plan.max_load <= ACCEPTABLE_LOAD => (0, false, 0),
+                    true => (2 * plan.bottleneck / 3 + 1, false, 0),
+                    false => (plan.bottleneck, is_other, plan.cost.to_bits()),
+                }
             };
             let indexes = (0..self.plans.len()).filter(|&index| is_eligible(&self.plans[index]));
             let index = indexes.min_by_key(|&index| get_rank(index)).expect("a blob is eligible");
@@ -229,12 +277,14 @@ impl BlobChoice {
             let deficit = BEST_TIER_COPY_COUNT.min(target_copies).saturating_sub(best_count)
                 + (target_copies - holders.len());
             let holder_loads = holders.iter().map(|it| loads[&it.contact.peer_id].get_total());
-            let load = holder_loads.max().unwrap_or(1);
-            (max_load, max_deficit) = (max_load.max(load), max_deficit.max(deficit));
-            cost += LOAD_FACTOR.powi(load as i32) * DEFICIT_FACTOR.powi(deficit as i32);
+            max_load = holder_loads.clone().fold(max_load, usize::max);
+            max_deficit = max_deficit.max(deficit);
+            let sharing_costs = holder_loads.map(|load| LOAD_FACTOR.powi(load as i32 - 1) - 1.0);
+            cost +=
+                (LOAD_FACTOR + sharing_costs.sum::<f64>()) * DEFICIT_FACTOR.powi(deficit as i32);
         }
         let plan = &mut self.plans[index];
-        (plan.bottleneck, plan.cost) = (max_load + max_deficit, cost);
+        (plan.bottleneck, plan.max_load, plan.cost) = (max_load + max_deficit, max_load, cost);
         plan.round_count = Some(self.round_count);
     }
 

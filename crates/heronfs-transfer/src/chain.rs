@@ -1,6 +1,7 @@
 //! The choice of holders for each chunk, from a segment's placement and recent failures.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,6 +29,10 @@ const MAX_EXTRA_HOLDERS_FOR_SLOWNESS: usize = 4;
 const MAX_SEGMENT_REPLACEMENTS: usize = 32;
 /// A holder that was replaced for a download is no spare for this long.
 const DOWNLOAD_REUSE_DELAY: Duration = Duration::from_secs(3);
+/// While TCP recovers from a loss, a holder can take an upload's bytes for a download. So a download moves
+/// a chain to a more loaded spare only if it is reported again after a time in this range.
+const DOWNLOAD_CONFIRMATION_DELAYS: Range<Duration> =
+    Duration::from_millis(500)..Duration::from_secs(5);
 /// The holders of one attempt at a chunk that may be replaced.
 pub(crate) const MAX_REPLACEMENTS: usize = 16;
 
@@ -58,6 +63,8 @@ struct ChainState {
     claim: Option<Claim>,
     /// The peers that have received a chunk.
     receiver_ids: BTreeSet<PeerId>,
+    /// The first recent report of a download by each holder.
+    download_times: BTreeMap<PeerId, BootTime>,
 }
 
 /// The holders that a chunk still needs.
@@ -120,6 +127,11 @@ impl Chain {
         Self { first_load_queries: Some(Arc::default()), ..self }
     }
 
+    /// Forgets the replies of the candidates, which may be outdated when the chain starts.
+    pub(crate) fn clear_remote_loads(&self) {
+        *self.remote_loads.lock() = RemoteLoads::default();
+    }
+
     /// Returns the candidates in their current order, of which a spare must satisfy `is_usable`.
     pub(crate) fn build_assignment(
         &self,
@@ -150,14 +162,23 @@ impl Chain {
     pub(crate) fn claim_assigned_holders(&self, now: BootTime, loads: &mut HolderLoads) {
         self.remote_loads.lock().begin_queries(now);
         self.first_load_queries.iter().for_each(|queries| drop(queries.set(())));
-        let state = &mut *self.state.lock();
-        let holder_count = self.target_copies.min(state.candidates.len());
-        state.claim = Some(loads.claim_holders(&state.candidates[..holder_count]));
+        let claim = loads.claim_holders(&self.list_holders());
+        self.state.lock().claim = Some(claim);
     }
 
     /// Returns the load of `peer_id` in chains, those in `loads` included.
     fn get_load(&self, peer_id: PeerId, loads: &HolderLoads) -> usize {
         loads.get_load(peer_id) + self.remote_loads.lock().get_load(peer_id)
+    }
+
+    /// Like [`Self::get_load`], without other traffic.
+    pub(crate) fn count_chains(&self, peer_id: PeerId, loads: &HolderLoads) -> usize {
+        loads.get_load(peer_id) + self.remote_loads.lock().get_chain_count(peer_id)
+    }
+
+    /// Returns the holders that it has unless one is penalized.
+    pub(crate) fn list_holders(&self) -> Vec<Contact> {
+        self.state.lock().candidates.iter().take(self.target_copies).copied().collect()
     }
 
     /// Returns whether one of `holders` has any load besides this chain.
@@ -288,7 +309,8 @@ impl Penalties {
         mut is_local: impl FnMut(&Contact) -> bool,
     ) {
         let holders = self.build_selection(now, chain, &[]).holders;
-        let ChainState { candidates, replacements, receiver_ids, .. } = &mut *chain.state.lock();
+        let ChainState { candidates, replacements, receiver_ids, download_times, .. } =
+            &mut *chain.state.lock();
         let is_excluded = |id| {
             replacements.iter().filter(|it| it.bypass.peer_id == id).any(|it| {
                 let is_recent = now - it.time < DOWNLOAD_REUSE_DELAY;
@@ -313,7 +335,15 @@ impl Penalties {
         // Another writer's chain counts like one of this writer. The report proves at least one.
         let get_load = |peer: &Contact| chain.get_load(peer.peer_id, loads);
         let (max_load, max_extra_count) = match contention {
-            Contention::Download => (usize::MAX, MAX_EXTRA_HOLDERS_FOR_DOWNLOAD),
+            Contention::Download => {
+                download_times.retain(|_, time| now - *time < DOWNLOAD_CONFIRMATION_DELAYS.end);
+                let age = now - *download_times.entry(peer_id).or_insert(now);
+                let max_load = match DOWNLOAD_CONFIRMATION_DELAYS.contains(&age) {
+                    true => usize::MAX,
+                    false => chain.count_chains(peer_id, loads).saturating_sub(1).max(1),
+                };
+                (max_load, MAX_EXTRA_HOLDERS_FOR_DOWNLOAD)
+            }
             Contention::Upload => {
                 let other_load = get_load(&holder).max(loads.get_load(peer_id) + 1);
                 (other_load.saturating_sub(2), MAX_EXTRA_HOLDERS_FOR_UPLOAD)

@@ -38,6 +38,8 @@ struct Scenario {
     blob_count: usize,
     /// Whether reservations count in the replies of holders.
     reserves: bool,
+    /// The writers whose first choices overlap. No link is busy before all groups have chosen.
+    start_group_size: usize,
 }
 
 const CAMPUS: Scenario = Scenario {
@@ -46,6 +48,7 @@ const CAMPUS: Scenario = Scenario {
     segment_counts: 4..=16,
     blob_count: usize::MAX,
     reserves: true,
+    start_group_size: 32,
 };
 
 /// Peers are identified by their index on the ring.
@@ -127,8 +130,9 @@ impl Model {
             .with_zones(list_ids().map(|(id, index)| (id, self.zones[index].to_string())).collect())
     }
 
+    /// The flag is set above half of the link and cleared below a fifth, and chunks come in bursts.
     fn is_busy(&self, index: usize) -> bool {
-        self.link_usage[index] > 0.5
+        self.link_usage[index] > 0.3
     }
 
     fn add_blob(&mut self, choice: &mut BlobChoice, segment_count: usize) {
@@ -143,7 +147,7 @@ impl Model {
 
     fn get_load(&self, index: usize, writer_index: usize) -> Option<HolderLoad> {
         let chain_count = self.users[index].iter().filter(|it| **it != writer_index).count() as u8;
-        Some(HolderLoad { chain_count, other_traffic: None })
+        Some(HolderLoad { chain_count, ..Default::default() })
     }
 
     fn set_user(&mut self, index: usize, writer_index: usize, is_user: bool) {
@@ -221,6 +225,10 @@ impl Model {
 
     /// Refreshes the loads of a chain, and applies the reports of its full holders with an earlier writer.
     fn update_chain(&mut self, writer_index: usize, chain_index: usize, now: BootTime) {
+        let holders = &self.writers[writer_index].chains[chain_index].holders;
+        if holders.iter().all(|&index| self.users[index][0] == writer_index) {
+            return;
+        }
         let (mut writer, penalties) =
             (std::mem::take(&mut self.writers[writer_index]), Penalties::default());
         let Writer { loads, chains, .. } = &mut writer;
@@ -230,7 +238,7 @@ impl Model {
             chain.remote_loads.lock().record_reply(PeerId(index as u128), load);
         }
         for &index in holders.iter() {
-            if self.is_busy(index) && self.users[index][0] != writer_index {
+            if self.link_usage[index] > 0.5 && self.users[index][0] != writer_index {
                 let peer_id = PeerId(index as u128);
                 penalties.replace_holder(now, chain, peer_id, Contention::Upload, loads, |_| false);
             }
@@ -305,25 +313,28 @@ fn simulate_ingest(scenario: Scenario, seed_count: u64) -> [f64; 3] {
             link_usage: vec![0.0; peer_count],
             writers: (0..writer_count).map(|_| Writer::default()).collect(),
         };
-        model.start_files((0..writer_count).collect(), 0.0);
+        let writer_indexes = Vec::from_iter(0..writer_count);
+        writer_indexes
+            .chunks(scenario.start_group_size)
+            .for_each(|it| model.start_files(it.into(), 0.0));
         let mut step = 0;
         while model.writers.iter().any(|writer| !writer.chains.is_empty()) {
             step += 1;
             let time = step as f64 * TIME_STEP;
             model.advance_transfers();
-            let mut starting_indexes = Vec::new();
             for index in 0..writer_count {
                 let Writer { ref chains, progress, file_count, .. } = model.writers[index];
                 let chain_count = chains.len();
                 if chain_count > 0 && progress >= 1.0 - 1e-9 {
                     model.finish_file(index, time);
-                    starting_indexes.extend((file_count < FILES_PER_WRITER).then_some(index));
+                    if file_count < FILES_PER_WRITER {
+                        model.start_files(vec![index], time);
+                    }
                 } else if (step + index) % REPORT_INTERVAL == 0 {
                     let now = BootTime::ZERO + Duration::from_secs_f64(time);
                     (0..chain_count).for_each(|it| model.update_chain(index, it, now));
                 }
             }
-            model.start_files(starting_indexes, time);
         }
         figures = model.figures;
     }
@@ -361,14 +372,20 @@ fn sixteen_chains_among_160_peers_have_at_most_two_on_a_holder() {
 #[test]
 #[ignore = "it only prints figures"]
 fn print_policies() {
-    for (peer_count, writer_count, segment_counts, seed_count) in
-        [(160, 1, 16..=16, 50), (4000, 1, 4..=16, 50), (4000, 32, 4..=16, 8), (4000, 64, 4..=16, 4)]
-    {
-        for (blob_count, reserves) in [(1, false), (8, true), (32, false), (32, true)] {
-            let segment_counts = segment_counts.clone();
-            let scenario =
-                Scenario { peer_count, writer_count, segment_counts, blob_count, reserves };
-            simulate_ingest(scenario, seed_count);
+    let one_writer = Scenario { writer_count: 1, ..CAMPUS };
+    let scenarios = [
+        (Scenario { peer_count: 160, segment_counts: 16..=16, ..one_writer.clone() }, 50),
+        (one_writer, 50),
+        (CAMPUS, 12),
+        (Scenario { start_group_size: 8, ..CAMPUS }, 12),
+        (Scenario { writer_count: 64, start_group_size: 8, ..CAMPUS }, 4),
+    ];
+    std::thread::scope(|scope| {
+        for (scenario, seed_count) in scenarios {
+            for (blob_count, reserves) in [(1, false), (8, false), (8, true), (64, true)] {
+                let scenario = Scenario { blob_count, reserves, ..scenario.clone() };
+                scope.spawn(move || simulate_ingest(scenario, seed_count));
+            }
         }
-    }
+    });
 }

@@ -23,6 +23,9 @@ const MIN_LAG: Duration = Duration::from_secs(1);
 /// proves nothing: every bypass leaves a backlog, and a full link never works it off.
 const BACKLOG_FACTOR: u32 = 3;
 const MIN_RATE_SHARE: f64 = 0.6;
+/// TCP often gives one of two flows only a third of a link, and less for seconds. So in a chain that shares
+/// a holder, the rate may be lower by this factor, and the time since a holder's last chunk longer by its square.
+const SHARING_TOLERANCE: u32 = 2;
 /// A head is expected to take at most this many times as long as recent heads did.
 const HEAD_FACTOR: u32 = 2;
 /// The tolerance for lag grows with the number of chains through a holder, up to this one. More occur
@@ -214,6 +217,11 @@ fn update_average(average: Option<f64>, sample: f64, weight: f64) -> Option<f64>
     Some(average.map_or(sample, |average| average + weight * (sample - average)))
 }
 
+/// Returns the factor by which holders with `chain_counts` may slow a chain.
+fn clamp_load(chain_counts: impl Iterator<Item = usize>) -> u32 {
+    chain_counts.max().unwrap_or(1).clamp(1, MAX_TOLERATED_LOAD) as u32
+}
+
 /// What a writer has learned about holders from all its chunks.
 #[derive(Default)]
 pub(crate) struct ChainMonitor {
@@ -289,7 +297,13 @@ impl ChainMonitor {
     pub(crate) fn has_normal_head(&self, chain: &Chain) -> bool {
         let paces = chain.head_pace.lock().zip(self.mean_head_pace);
         self.holder_loads.count_chains() >= MIN_COMPARED_CHAIN_COUNT
-            && paces.is_none_or(|(pace, mean_pace)| pace <= HEAD_CHANGE_FACTOR * mean_pace)
+            && paces.is_none_or(|(pace, mean_pace)| {
+                // The writer's own chains share their holders alike, so the mean includes that.
+                let (holders, loads) = (chain.list_holders(), chain.remote_loads.lock());
+                let load =
+                    clamp_load(holders.iter().map(|it| 1 + loads.get_chain_count(it.peer_id)));
+                pace <= HEAD_CHANGE_FACTOR * mean_pace * f64::from(load)
+            })
     }
 
     /// Records that the head of `chain` has received a chunk `duration` after its start.
@@ -564,10 +578,10 @@ impl ChainMonitor {
             (None, None) => return,
         };
         // A holder that several chains share gives each only its part, and so do those behind it.
-        let loads = attempt.list_holders().map(|Contact { peer_id, .. }| {
-            self.holder_loads.get_load(peer_id) + chain.remote_loads.lock().get_chain_count(peer_id)
-        });
-        let expected = expected * loads.max().unwrap_or(1).clamp(1, MAX_TOLERATED_LOAD) as u32;
+        let load = clamp_load(
+            attempt.list_holders().map(|it| chain.count_chains(it.peer_id, &self.holder_loads)),
+        );
+        let (expected, tolerance) = (expected * load, if load > 1 { SHARING_TOLERANCE } else { 1 });
         let (lag, threshold) = (now - attempt.last_event, expected.max(MIN_LAG));
         if lag.min(now - self.last_bypass) < threshold {
             return;
@@ -576,15 +590,17 @@ impl ChainMonitor {
             return;
         };
         let receipts = self.get_receipts(attempt);
-        let is_progressing = now - receipts.last_time < threshold;
+        let is_progressing =
+            receipts.total_bytes > 0 && now - receipts.last_time < threshold * tolerance.pow(2);
         let received_bytes = receipts.total_bytes.saturating_sub(attempt.receiver_bytes) as f64;
         let ChunkStart { queued_bytes, chain_bytes, .. } = attempt.chunk;
         let chain_share =
             (chain_bytes as f64 / queued_bytes.min(TRANSMIT_WINDOW_BYTES) as f64).min(1.0);
         let writer_bytes =
             chain_share * TRANSMIT_WINDOW_BYTES as f64 * lag.div_duration_f64(expected);
+        let min_share = MIN_RATE_SHARE / f64::from(tolerance);
         let is_tolerated = is_progressing
-            && (lag < BACKLOG_FACTOR * expected || received_bytes >= MIN_RATE_SHARE * writer_bytes);
+            && (lag < BACKLOG_FACTOR * expected || received_bytes >= min_share * writer_bytes);
         let is_known = sender_id
             .into_iter()
             .chain([receiver_id])

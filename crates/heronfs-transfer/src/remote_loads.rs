@@ -48,9 +48,17 @@ impl RemoteLoads {
         self.loads.contains_key(&peer_id)
     }
 
-    /// Returns whether any peer has replied that it has a load.
-    pub(crate) fn has_load(&self) -> bool {
-        self.loads.values().flatten().any(|load| *load != HolderLoad::default())
+    /// Returns whether any peer has replied that it has a chain of another writer.
+    pub(crate) fn has_chains(&self) -> bool {
+        self.loads.values().flatten().any(|load| load.chain_count > 0)
+    }
+
+    /// Returns the median of the bytes per second that the links with a chain have stated.
+    pub(crate) fn get_median_rate(&self) -> Option<u64> {
+        let loads = self.loads.values().flatten().filter(|load| load.chain_count > 0);
+        let mut rates = Vec::from_iter(loads.map(|load| load.link_rate).filter(|&rate| rate > 0));
+        rates.sort_unstable();
+        rates.get(rates.len() / 2).copied()
     }
 
     /// Returns a copy with only the replies of `peer_ids`.

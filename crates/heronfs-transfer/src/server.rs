@@ -35,6 +35,13 @@ const REPLY_QUEUE_LENGTH: usize = 1 << 15;
 const RECEIVE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The same while the holder stores or forwards a complete chunk, for which the sender owes no frame.
 const FORWARDING_TIMEOUT: Duration = Duration::from_secs(300);
+/// A block that takes this long counts as progress with each further piece. It exceeds the writer's first
+/// block timeout, so a holder that loses packets is still bypassed, but a slow writer's third head is not.
+const PARTIAL_PROGRESS_DELAY: Duration = Duration::from_millis(3500);
+/// The payload of one TLS record.
+const PIECE_BYTES: usize = 16 << 10;
+/// After a block that took less than this, a connection reads the next one whole, which saves wake-ups.
+const FAST_BLOCK_DURATION: Duration = Duration::from_secs(1);
 /// The disk is slow once [`MIN_SLOW_STORE_COUNT`] consecutive chunks each took this long to store.
 const SLOW_STORE_DURATION: Duration = Duration::from_millis(80);
 const MIN_SLOW_STORE_COUNT: u32 = 2;
@@ -87,6 +94,11 @@ pub trait ChunkSink: Send + Sync + 'static {
     fn get_other_traffic(&self) -> Option<Contention> {
         None
     }
+
+    /// Returns [`HolderLoad::link_rate`].
+    fn get_link_rate(&self) -> u64 {
+        0
+    }
 }
 
 /// Serves the upload connections of one peer.
@@ -120,6 +132,7 @@ struct Session {
     /// A block has arrived here or further down a chain since the last heartbeat.
     has_new_blocks: Arc<AtomicBool>,
     has_new_stream: Notify,
+    was_last_block_fast: AtomicBool,
 }
 
 impl Session {
@@ -156,6 +169,26 @@ impl Session {
     fn fail_stream(&self, stream_id: StreamId, failure: UploadFailure) {
         self.report_state(stream_id, CopyState::Failed(failure));
         self.end_stream(stream_id);
+    }
+
+    /// Reads the payload of a full block, whose frame was awaited since `start` if it is from a writer.
+    /// The writers that share a forwarder's hop must not take its trickle for their progress.
+    async fn read_full_block(
+        &self,
+        reader: &mut ConnectionReader,
+        start: Option<tokio::time::Instant>,
+    ) -> io::Result<Bytes> {
+        let mut buffer = BlockBuffer::allocate()?;
+        let is_fast = start.is_none() || self.was_last_block_fast.load(Ordering::Relaxed);
+        for piece in buffer.as_mut().chunks_mut(if is_fast { BLOCK_BYTES } else { PIECE_BYTES }) {
+            reader.read_payload_into(piece).await?;
+            let duration = start.map(|time| time.elapsed()).unwrap_or_default();
+            self.was_last_block_fast.store(duration < FAST_BLOCK_DURATION, Ordering::Relaxed);
+            if duration >= PARTIAL_PROGRESS_DELAY {
+                self.has_new_blocks.store(true, Ordering::Relaxed);
+            }
+        }
+        Ok(buffer.freeze())
     }
 
     /// Ignores a block of a stream that has ended: the sender may not know that yet.
@@ -249,6 +282,7 @@ impl<S: ChunkSink> UploadServer<S> {
             overflow: CancellationToken::new(),
             has_new_blocks: Arc::default(),
             has_new_stream: Notify::new(),
+            was_last_block_fast: AtomicBool::new(false),
         }));
         let session = &guard.0;
         tokio::select! {
@@ -283,6 +317,7 @@ impl<S: ChunkSink> UploadServer<S> {
         sender: &Identity,
         session: &Arc<Session>,
     ) -> io::Result<()> {
+        let start = tokio::time::Instant::now();
         match reader.read_frame().await? {
             UploadFrame::Begin(stream_id, header) => {
                 if session.streams.lock().contains_key(&stream_id) {
@@ -294,9 +329,9 @@ impl<S: ChunkSink> UploadServer<S> {
             }
             UploadFrame::Block(stream_id, length) => {
                 let block = if length as usize == BLOCK_BYTES {
-                    let mut buffer = BlockBuffer::allocate()?;
-                    reader.read_payload_into(buffer.as_mut()).await?;
-                    buffer.freeze()
+                    session
+                        .read_full_block(reader, (sender.role != Role::Peer).then_some(start))
+                        .await?
                 } else {
                     read_block(reader, length).await?
                 };
@@ -317,6 +352,7 @@ impl<S: ChunkSink> UploadServer<S> {
                 session.send_reply(UploadReply::Load(HolderLoad {
                     chain_count: chain_count.try_into().unwrap_or(u8::MAX),
                     other_traffic: self.sink.get_other_traffic(),
+                    link_rate: self.sink.get_link_rate(),
                 }));
             }
             UploadFrame::Reserve(reservation) => {

@@ -6,7 +6,9 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use heronfs_net::{ConnectionKind, Network, NewCluster, create_cluster};
+use heronfs_net::{
+    ConnectionKind, ConnectionReader, ConnectionWriter, Network, NewCluster, create_cluster,
+};
 use heronfs_proto::hash_tree::hash_blocks;
 use heronfs_proto::transfer::{
     ChunkDigest, ChunkHeader, Contention, CopyState, HolderEvent, StreamId, UploadFailure,
@@ -20,6 +22,7 @@ use heronfs_transfer::{
     BlockTraffic, Bundler, Chain, ChunkSink, OutgoingChunk, UploadError, UploadServer, Uploader,
     Window,
 };
+use tokio::io::AsyncWriteExt;
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
@@ -647,24 +650,48 @@ async fn blocks_that_reach_the_last_holder_count_as_progress() {
     assert!(fixture.uploader.get_last_progress() > late_time);
 }
 
-#[tokio::test]
-async fn silent_sender_keeps_its_connection_while_the_holder_works_on_its_complete_chunk() {
-    let fixture = Fixture::start(1, &[(0, Behavior::StalledDisk)]);
+/// Connects to the first holder, and begins a chunk of one block of `length` bytes without its payload.
+async fn begin_block(
+    fixture: &Fixture,
+    length: usize,
+) -> (ConnectionReader, ConnectionWriter, Bytes) {
     let network = Network::new(&fixture.cluster.admin).unwrap();
     let connecting = network.connect(fixture.holders[0].contact.into(), ConnectionKind::Transfer);
     let (mut reader, mut writer) = connecting.await.unwrap().into_split();
-    let OutgoingChunk { chunk_id, data, block_hashes, capability } = build_chunk(0, 10);
+    let OutgoingChunk { chunk_id, data, block_hashes, capability } = build_chunk(0, length);
     let (digest, (writer_id, downstream, bundle)) =
-        (ChunkDigest { length: 10, block_hashes }, Default::default());
+        (ChunkDigest { length: length as u32, block_hashes }, Default::default());
     let header = ChunkHeader { chunk_id, writer_id, digest, capability, downstream, bundle };
     writer.write_frame(&UploadFrame::Begin(StreamId(0), header)).await.unwrap();
-    writer.write_frame_with_payload(&UploadFrame::Block(StreamId(0), 10), &data).await.unwrap();
-    while !matches!(reader.read_frame().await.unwrap(), UploadReply::Event(..)) {}
+    writer.write_frame(&UploadFrame::Block(StreamId(0), length as u32)).await.unwrap();
+    assert_eq!(reader.read_frame::<UploadReply>().await.unwrap(), UploadReply::Heartbeat);
+    (reader, writer, data)
+}
+
+async fn skip_seconds(seconds: u64) {
     tokio::time::pause();
-    tokio::time::sleep(std::time::Duration::from_secs(100)).await;
+    tokio::time::sleep(std::time::Duration::from_secs(seconds)).await;
     tokio::time::resume();
-    writer.write_frame(&UploadFrame::QueryLoad(writer_id)).await.unwrap();
+}
+
+#[tokio::test]
+async fn silent_sender_keeps_its_connection_while_the_holder_works_on_its_complete_chunk() {
+    let fixture = Fixture::start(1, &[(0, Behavior::StalledDisk)]);
+    let (mut reader, mut writer, data) = begin_block(&fixture, 10).await;
+    writer.write_all(&data).await.and(writer.flush().await).unwrap();
+    while !matches!(reader.read_frame().await.unwrap(), UploadReply::Event(..)) {}
+    skip_seconds(100).await;
+    writer.write_frame(&UploadFrame::QueryLoad(Default::default())).await.unwrap();
     while !matches!(reader.read_frame().await.unwrap(), UploadReply::Load(_)) {}
+}
+
+#[tokio::test]
+async fn part_of_a_block_that_takes_seconds_counts_as_progress() {
+    let fixture = Fixture::start(1, &[]);
+    let (mut reader, mut writer, data) = begin_block(&fixture, BLOCK_BYTES).await;
+    skip_seconds(4).await;
+    writer.write_all(&data[..BLOCK_BYTES / 2]).await.and(writer.flush().await).unwrap();
+    while reader.read_frame::<UploadReply>().await.unwrap() != UploadReply::Progress {}
 }
 
 #[tokio::test]

@@ -183,7 +183,11 @@ impl PendingBlob {
         Self { client, blob_ids: vec![blob_id] }
     }
 
-    /// Adds the alternatives to the blob, until [`Self::select_blob`].
+    pub(super) fn new_empty(client: Client) -> Self {
+        Self { client, blob_ids: Vec::new() }
+    }
+
+    /// Adds the candidates of a choice, until [`Self::select_blob`].
     pub(super) fn add_alternatives(&mut self, blob_ids: impl Iterator<Item = BlobId>) {
         self.blob_ids.extend(blob_ids);
     }

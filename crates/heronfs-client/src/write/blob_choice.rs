@@ -8,7 +8,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use heronfs_proto::control::{Answer, Subject};
-use heronfs_proto::index::MAX_STRIPE_WIDTH;
+use heronfs_proto::index::{MAX_STRIPE_WIDTH, UploadRequest};
 use heronfs_proto::path::Name;
 use heronfs_proto::{BlobId, CHUNKS_PER_SEGMENT, Contact, FeatureLevel, MIN_COPIES, SegmentId};
 use heronfs_ring::SWARM_PEERS_PER_SIDE;
@@ -16,7 +16,7 @@ use heronfs_transfer::{BlobChoice, BlobPlacement};
 use tokio::time::{Instant, timeout_at};
 
 use super::allocation::PendingBlob;
-use super::chain_cache::ChainCache;
+use super::chain_cache::PlannedChains;
 use crate::sequence::Allocation;
 use crate::{Client, Result};
 
@@ -28,48 +28,69 @@ const STRAGGLER_MARGIN: Duration = Duration::from_millis(20);
 /// The candidates of each of the first segments of a blob.
 type Placements = Vec<Arc<[Contact]>>;
 
+/// The result of a choice.
+#[derive(Default)]
+pub(super) struct ChosenBlob {
+    /// The blob to use instead of the first one.
+    pub replacement: Option<(Allocation, PendingBlob)>,
+    pub planned_chains: PlannedChains,
+}
+
 impl Client {
-    /// Returns `first`, or a blob of `volume` whose swarms suit `expected_bytes` better, and the chains
-    /// of its first segments if it has planned them. `pending_blob` then has only that blob.
+    /// Chooses between `first` and other blobs of `volume` for content of `expected_bytes`. With `None`,
+    /// the content is a stream of more than a segment, of which `first` has a few chunks.
     pub(super) async fn choose_blob(
         &self,
         volume: &Name,
         first: Allocation,
-        expected_bytes: u64,
-        pending_blob: &mut PendingBlob,
-    ) -> Result<(Allocation, ChainCache)> {
+        expected_bytes: Option<u64>,
+    ) -> Result<ChosenBlob> {
         let segment_bytes = self.parameters().chunk_size.get_chunk_offset(CHUNKS_PER_SEGMENT);
-        if expected_bytes < segment_bytes
+        if expected_bytes.is_some_and(|bytes| bytes < segment_bytes)
             || self.network().get_feature_level() < FeatureLevel::LEVEL_3
         {
-            return Ok((first, ChainCache::default()));
+            return Ok(ChosenBlob::default());
         }
-        let segment_count =
-            expected_bytes.div_ceil(segment_bytes).min(MAX_STRIPE_WIDTH.into()) as u32;
-        let (uploader, start) = (&self.write_state().uploader, Instant::now());
-        let mut choice = BlobChoice::new(2 * SWARM_PEERS_PER_SIDE);
-        let mut blobs = self.add_blobs(&mut choice, vec![first.clone()], segment_count).await;
+        let segment_count = expected_bytes.unwrap_or(u64::MAX).div_ceil(segment_bytes);
+        let segment_count = segment_count.min(MAX_STRIPE_WIDTH.into()) as u32;
+        let mut choice = match expected_bytes {
+            Some(_) => BlobChoice::new(2 * SWARM_PEERS_PER_SIDE),
+            None => BlobChoice::for_running_upload(2 * SWARM_PEERS_PER_SIDE),
+        };
+        let (uploader, start, first_id) =
+            (&self.write_state().uploader, Instant::now(), first.blob_id);
+        let mut blobs = self.add_blobs(&mut choice, vec![first], segment_count).await;
         if blobs.is_empty() {
-            return Ok((first, ChainCache::default()));
+            return Ok(ChosenBlob::default());
         }
-        while let Some(blob_count) = uploader.advance_choice(&mut choice).await {
+        let mut alternatives = PendingBlob::new_empty(self.clone());
+        while let Some(blob_count) = uploader.advance_choice(&mut choice, start).await {
             let request = Allocation::build_request(blob_count as u32, 0, &mut rand::rng());
             let allocations = self.with_timeout(STEP_TIMEOUT).begin_uploads(volume, request).await;
             let allocations = allocations.unwrap_or_default();
-            pending_blob.add_alternatives(allocations.iter().map(|it| it.blob_id));
+            alternatives.add_alternatives(allocations.iter().map(|it| it.blob_id));
             blobs.extend(self.add_blobs(&mut choice, allocations, segment_count).await);
         }
         let (blob_id, chains) = uploader.finish_choice(choice);
-        pending_blob.select_blob(blob_id);
+        alternatives.select_blob(blob_id);
         let (blob_count, duration) = (blobs.len(), start.elapsed());
         tracing::debug!(blob_count, ?duration, "planned the chains of a blob");
-        let (mut allocation, placements) = blobs.remove(&blob_id).expect("it was added");
-        if blob_id != first.blob_id {
+        let (allocation, placements) = blobs.remove(&blob_id).expect("it was added");
+        let mut replacement = None;
+        if blob_id != first_id {
             tracing::debug!("another blob has better swarms");
-            allocation = self.extend_timeout(allocation).await?;
+            replacement = Some((self.extend_timeout(allocation).await?, alternatives));
         }
         let segment_ids = (0..).map(|index| SegmentId { blob_id, index });
-        Ok((allocation, ChainCache(segment_ids.zip(placements.into_iter().zip(chains)).collect())))
+        let chains = segment_ids.zip(placements.into_iter().zip(chains)).collect();
+        Ok(ChosenBlob { replacement, planned_chains: PlannedChains::new(chains) })
+    }
+
+    /// Abandons `blob` before its replacement reserves space under the same quota.
+    pub(super) async fn abandon_replaced_blob(&self, blob_id: BlobId, mut blob: PendingBlob) {
+        let request = UploadRequest::Abandon(vec![blob_id]);
+        self.notify_index(blob_id.volume_id.into(), request).await;
+        blob.disarm();
     }
 
     /// Adds those of `allocations` to `choice` whose placements are found in time, and returns them.

@@ -18,6 +18,7 @@ mod lookahead;
 mod name_reservation;
 mod next_placement;
 mod repair;
+mod restart_buffer;
 mod shared_chunks;
 mod spool;
 mod upload;
@@ -47,6 +48,7 @@ pub(crate) struct WriteState {
     /// The bytes in the temporary files of all uploads.
     spooled_bytes: Arc<AtomicU64>,
     backlog_window: backlog_window::BacklogWindow,
+    restart_window: restart_buffer::RestartWindow,
     chunk_buffers: BufferPool,
     spare_blobs: allocation::SpareBlobs,
     pub directory_reservations: directory_reservation::DirectoryReservations,
@@ -61,6 +63,7 @@ impl WriteState {
             uploader,
             spooled_bytes: Arc::default(),
             backlog_window: Default::default(),
+            restart_window: Default::default(),
             chunk_buffers: BufferPool::default(),
             spare_blobs: allocation::SpareBlobs::default(),
             directory_reservations: Default::default(),

@@ -123,4 +123,8 @@ impl ChunkSink for DataPlane {
     fn get_other_traffic(&self) -> Option<Contention> {
         self.limiter.get_other_traffic()
     }
+
+    fn get_link_rate(&self) -> u64 {
+        self.limiter.measure_link().capacity as u64
+    }
 }

@@ -9,8 +9,8 @@ use crate::chain::tests::build_contact;
 
 /// Each character of a swarm is a peer: a digit is always on and has that many chains, and `.` is idle
 /// and not always on. The peers of a blob have consecutive IDs from 100 times its index.
-fn choose_blob(swarms: &[&str]) -> (u64, Vec<ChoiceStep>, BTreeSet<u128>) {
-    let (mut choice, mut chain_counts) = (BlobChoice::new(swarms[0].len()), BTreeMap::new());
+fn run_choice(mut choice: BlobChoice, swarms: &[&str]) -> (u64, Vec<ChoiceStep>, BTreeSet<u128>) {
+    let mut chain_counts = BTreeMap::new();
     let mut placements = swarms.iter().zip(0..).map(|(swarm, sequence)| {
         let peers = swarm.chars().zip((100 * u128::from(sequence)..).map(build_contact));
         let counts = peers.clone().filter_map(|(kind, it)| Some((it.peer_id, kind.to_digit(10)?)));
@@ -34,7 +34,7 @@ fn choose_blob(swarms: &[&str]) -> (u64, Vec<ChoiceStep>, BTreeSet<u128>) {
             }
             ChoiceStep::QueryLoads(peers) => peers.iter().for_each(|peer| {
                 let chain_count = chain_counts.get(&peer.peer_id).map_or(0, |count| *count as u8);
-                let load = HolderLoad { chain_count, other_traffic: None };
+                let load = HolderLoad { chain_count, ..Default::default() };
                 choice.record_reply(peer.peer_id, Some(load));
             }),
             ChoiceStep::Finish => {}
@@ -48,6 +48,26 @@ fn choose_blob(swarms: &[&str]) -> (u64, Vec<ChoiceStep>, BTreeSet<u128>) {
         assert!(if is_reserved { reserved_ids.insert(id) } else { reserved_ids.remove(&id) });
     }
     (blob_id.sequence, steps, reserved_ids)
+}
+
+fn choose_blob(swarms: &[&str]) -> (u64, Vec<ChoiceStep>, BTreeSet<u128>) {
+    run_choice(BlobChoice::new(swarms[0].len()), swarms)
+}
+
+#[test]
+fn running_upload_changes_its_blob_only_from_three_chains_on_a_holder_and_for_a_large_gain() {
+    for (swarms, expected) in [
+        (["0001....", "0000...."], 0),
+        (["0002....", "0001...."], 1),
+        (["0003....", "0002...."], 0),
+        (["0005....", "0003...."], 1),
+    ] {
+        assert_eq!(
+            run_choice(BlobChoice::for_running_upload(8), &swarms).0,
+            expected,
+            "{swarms:?}"
+        );
+    }
 }
 
 #[test]

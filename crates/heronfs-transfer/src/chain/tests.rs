@@ -174,12 +174,26 @@ fn contended_holder_is_replaced_only_by_a_spare_with_fewer_chains_of_other_write
             (HolderLoads::default(), Chain::new((0..4).map(build_contact).collect(), 2));
         claim_ids(&mut loads, &chain);
         for (id, chain_count) in [0, 2, 3].into_iter().zip([2].into_iter().chain(spare_counts)) {
-            let load = heronfs_proto::transfer::HolderLoad { chain_count, other_traffic: None };
+            let load = heronfs_proto::transfer::HolderLoad { chain_count, ..Default::default() };
             chain.remote_loads.lock().record_reply(PeerId(id), Some(load));
         }
         let (now, penalties) = (BootTime::ZERO, Penalties::default());
         penalties.replace_holder(now, &chain, PeerId(0), Upload, &loads, |_| false);
         assert_eq!(claim_ids(&mut loads, &chain), expected);
+    }
+}
+
+#[test]
+fn download_moves_a_chain_to_a_spare_with_two_chains_only_if_it_lasts() {
+    let (mut loads, chain) =
+        (HolderLoads::default(), Chain::new((0..3).map(build_contact).collect(), 2));
+    claim_ids(&mut loads, &chain);
+    let load = heronfs_proto::transfer::HolderLoad { chain_count: 2, ..Default::default() };
+    chain.remote_loads.lock().record_reply(PeerId(2), Some(load));
+    for (millis, expected) in [(0, [0, 1]), (100, [0, 1]), (9000, [0, 1]), (9600, [2, 1])] {
+        let now = BootTime::ZERO + Duration::from_millis(millis);
+        Penalties::default().replace_holder(now, &chain, PeerId(0), Download, &loads, |_| false);
+        assert_eq!(claim_ids(&mut loads, &chain), expected, "after {millis} ms");
     }
 }
 

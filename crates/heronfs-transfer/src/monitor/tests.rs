@@ -323,11 +323,41 @@ fn grace_period_of_a_silent_holder_starts_at_the_receipt_of_another_and_ends_at_
 fn chain_through_a_holder_of_another_writer_gets_twice_the_time() {
     let mut writer = Writer::new(4);
     writer.monitor.claim_holders(get_time(0), &writer.chain, |_| false);
-    let load = heronfs_proto::transfer::HolderLoad { chain_count: 1, other_traffic: None };
+    let load = heronfs_proto::transfer::HolderLoad { chain_count: 1, ..Default::default() };
     writer.chain.remote_loads.lock().record_reply(PeerId(2), Some(load));
     let attempt = writer.send_chunk(0, &[Stored, Received]);
     assert_eq!(writer.list_bypassed(5, &attempt), []);
     assert_eq!(writer.list_bypassed(6, &attempt), [2]);
+}
+
+fn create_writer_with_shared_holder() -> Writer {
+    let mut writer = Writer::new(4);
+    writer.monitor.claim_holders(get_time(0), &writer.chain, |_| false);
+    let load = heronfs_proto::transfer::HolderLoad { chain_count: 1, ..Default::default() };
+    writer.chain.remote_loads.lock().record_reply(PeerId(2), Some(load));
+    writer
+}
+
+#[test]
+fn shared_holder_is_kept_through_a_pause_and_at_half_of_its_fair_rate() {
+    let mut writer = create_writer_with_shared_holder();
+    writer.send_chunk(0, &[Stored; 4]);
+    let attempt = writer.send_chunk(0, &[Stored, Stored]);
+    assert_eq!(writer.list_bypassed(8, &attempt), []);
+    [9, 10, 11, 12].into_iter().for_each(|start| drop(writer.send_chunk(start, &[Stored; 4])));
+    assert_eq!(writer.list_bypassed(15, &attempt), []);
+    assert_eq!(writer.list_bypassed(21, &attempt), [2]);
+}
+
+#[test]
+fn head_of_a_chain_with_a_shared_holder_changes_only_if_sharing_does_not_explain_its_pace() {
+    let Writer { mut monitor, chain } = create_writer_with_shared_holder();
+    let _claims = [(); 2].map(|()| monitor.holder_loads.claim_holders(&[]));
+    monitor.mean_head_pace = Some(1.0);
+    for (pace, expected) in [(2.0, true), (4.0, false)] {
+        *chain.head_pace.lock() = Some(pace);
+        assert_eq!(monitor.has_normal_head(&chain), expected, "pace = {pace}");
+    }
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! The load queries and the reservations of a writer.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,8 +18,11 @@ const SHORT_REPLY_MARGIN: Duration = Duration::from_millis(30);
 /// The same before a whole segment, and in the background. The handshake with a loaded peer passes the
 /// queue of its link three times, and a missing reply would hide how many chains it has.
 const LONG_REPLY_MARGIN: Duration = Duration::from_millis(150);
-/// One call of [`Uploader::advance_choice`] starts no round of queries after this long.
-const CHOICE_TIMEOUT: Duration = Duration::from_secs(1);
+/// One chain fewer on the busiest holder saves the time of a segment, so a choice may take this share of
+/// that time, within [`CHOICE_TIMEOUT`].
+const CHOICE_TIME_SHARE: f64 = 0.25;
+/// Its start also applies while no loaded holder has stated its rate.
+const CHOICE_TIMEOUT: Range<Duration> = Duration::from_millis(500)..Duration::from_secs(4);
 
 impl Uploader {
     /// Adds the blob of `placement` to `choice`.
@@ -29,12 +33,16 @@ impl Uploader {
         });
     }
 
-    /// Reserves and asks holders until `choice`, which must have a blob, is ready for
+    /// Reserves and asks holders until `choice`, which began at `start` and has a blob, is ready for
     /// [`Self::finish_choice`], or until it could use the returned number of further blobs.
-    pub async fn advance_choice(&self, choice: &mut BlobChoice) -> Option<usize> {
-        let (state, deadline) = (&self.0, Instant::now() + CHOICE_TIMEOUT);
-        while Instant::now() < deadline {
-            let own_loads = state.monitor.lock().holder_loads.take_snapshot();
+    pub async fn advance_choice(&self, choice: &mut BlobChoice, start: Instant) -> Option<usize> {
+        let state = &self.0;
+        let compute_timeout = |choice: &BlobChoice| {
+            let duration = choice.estimate_segment_duration(state.chunk_size).unwrap_or_default();
+            duration.mul_f64(CHOICE_TIME_SHARE).clamp(CHOICE_TIMEOUT.start, CHOICE_TIMEOUT.end)
+        };
+        while start.elapsed() < compute_timeout(choice) {
+            let own_loads = choice.select_own_loads(&state.monitor.lock().holder_loads);
             let (step, changes) = choice.plan_step(&own_loads);
             state.send_reservations(changes);
             let peers = match step {
@@ -49,12 +57,18 @@ impl Uploader {
         None
     }
 
-    /// Returns the best blob of `choice`, and its chains, which count as running.
+    /// Returns the best blob of `choice`, and its chains. Those of a stream may start much later, so
+    /// each asks its candidates again.
     pub fn finish_choice(&self, choice: BlobChoice) -> (BlobId, Vec<Chain>) {
         let mut monitor = self.0.monitor.lock();
-        let (blob_id, chains, changes) = choice.finish(&monitor.holder_loads.take_snapshot());
+        let (own_loads, is_starting) =
+            (choice.select_own_loads(&monitor.holder_loads), !choice.is_running());
+        let (blob_id, chains, changes) = choice.finish(&own_loads);
         for chain in &chains {
-            chain.claim_assigned_holders(BootTime::now(), &mut monitor.holder_loads);
+            match is_starting {
+                true => chain.claim_assigned_holders(BootTime::now(), &mut monitor.holder_loads),
+                false => chain.clear_remote_loads(),
+            }
         }
         drop(monitor);
         self.0.send_reservations(changes);
