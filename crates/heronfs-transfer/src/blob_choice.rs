@@ -3,7 +3,7 @@
 //! A segment's holders are in its swarm, so no choice among them helps if that has few members on the best
 //! tier, or if those are loaded. But the swarms follow from the blob's ID, and a writer can choose among IDs.
 //!
-//! Gossip says only whether a link is busy, which gives a lower bound on the load of a blob. So the
+//! Gossip says only whether a link is busy, which is nearly a lower bound on the load of a blob. So the
 //! search is best first: it reserves the holders of the most promising blob, asks them for their chains,
 //! and ends once no other blob can have a less loaded bottleneck. Of two writers that start together, the
 //! later one at each holder sees the reservation of the other.
@@ -178,10 +178,13 @@ impl BlobChoice {
             return (ChoiceStep::Finish, changes);
         }
         // Where the best tier is loaded, its spares would be needed in the next round.
-        if self.plans[index].bottleneck > 1 && self.loads.has_chains() {
+        if self.plans[index].bottleneck > 1 {
+            let has_chains = self.loads.has_chains();
             let candidates = self.plans[index].segments.iter().flat_map(|it| &it.candidates);
             let spares = candidates.filter(|it| self.is_on_best_tier(it)).map(|it| it.contact);
-            peers.extend(spares.filter(|it| !self.loads.was_asked(it.peer_id)));
+            peers.extend(spares.filter(|Contact { peer_id, .. }| {
+                !self.loads.was_asked(*peer_id) && (has_chains || self.busy_ids.contains(peer_id))
+            }));
         }
         self.round_count += 1;
         (ChoiceStep::QueryLoads(Vec::from_iter(peers)), changes)
@@ -213,7 +216,9 @@ impl BlobChoice {
         let is_first = self.batch_count == 0 && !self.is_running;
         let is_sufficient =
             if is_first { best.bottleneck == 1 } else { best.max_load <= ACCEPTABLE_LOAD };
-        if self.batch_count == BLOB_COUNTS.len() || is_sufficient {
+        // A link is still announced as busy for a second after an upload, so a large batch needs replies.
+        let needs_replies = self.batch_count > 0 && !best.was_reserved && !self.busy_ids.is_empty();
+        if self.batch_count == BLOB_COUNTS.len() || is_sufficient || needs_replies {
             return false;
         }
         let candidates =
