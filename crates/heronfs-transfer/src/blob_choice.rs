@@ -88,6 +88,8 @@ pub struct BlobChoice {
     /// The number of elements of [`BLOB_COUNTS`] that were requested.
     batch_count: usize,
     round_count: usize,
+    /// `round_count` at the last batch.
+    batch_round_count: usize,
     best_tier: Option<AvailabilityTier>,
     busy_ids: BTreeSet<PeerId>,
     loads: RemoteLoads,
@@ -157,18 +159,22 @@ impl BlobChoice {
     }
 
     /// Returns the next step, and the reservations to send before it. `own_loads` has the writer's
-    /// other chains. At least one blob must have been added.
+    /// other chains. At least one blob must have been added. If the choice `is_late`, it still gets the
+    /// first batch of blobs, and one round after its last batch.
     pub(crate) fn plan_step(
         &mut self,
         own_loads: &OwnLoads,
+        is_late: bool,
     ) -> (ChoiceStep, Vec<ReservationChange>) {
         let index = self.find_best_plan(own_loads, |_| true);
-        if self.can_gain_from_batch(&self.plans[index]) {
+        if (!is_late || self.batch_count == 0) && self.can_gain_from_batch(&self.plans[index]) {
             let missing_count = BLOB_COUNTS[self.batch_count].saturating_sub(self.plans.len());
-            self.batch_count += 1;
+            (self.batch_count, self.batch_round_count) = (self.batch_count + 1, self.round_count);
             return (ChoiceStep::AddBlobs(missing_count), Vec::new());
         }
-        if self.round_count == MAX_ROUND_COUNT {
+        if self.round_count == MAX_ROUND_COUNT
+            || (is_late && self.round_count > self.batch_round_count)
+        {
             return (ChoiceStep::Finish, Vec::new());
         }
         let changes = self.reserve_plan(index);

@@ -179,7 +179,7 @@ impl Model {
         while !choosing_indexes.is_empty() {
             choosing_indexes.retain(|&writer_index| {
                 let (choice, segment_count, blob_count) = choices.get_mut(&writer_index).unwrap();
-                let (step, changes) = choice.plan_step(&OwnLoads::new());
+                let (step, changes) = choice.plan_step(&OwnLoads::new(), false);
                 self.apply_reservations(writer_index, changes);
                 match &step {
                     ChoiceStep::AddBlobs(count) => {

@@ -9,7 +9,11 @@ use crate::chain::tests::build_contact;
 
 /// Each character of a swarm is a peer: a digit is always on and has that many chains, and `.` is idle
 /// and not always on. The peers of a blob have consecutive IDs from 100 times its index.
-fn run_choice(mut choice: BlobChoice, swarms: &[&str]) -> (u64, Vec<ChoiceStep>, BTreeSet<u128>) {
+fn run_choice(
+    mut choice: BlobChoice,
+    swarms: &[&str],
+    is_late: bool,
+) -> (u64, Vec<ChoiceStep>, BTreeSet<u128>) {
     let mut chain_counts = BTreeMap::new();
     let mut placements = swarms.iter().zip(0..).map(|(swarm, sequence)| {
         let peers = swarm.chars().zip((100 * u128::from(sequence)..).map(build_contact));
@@ -26,7 +30,7 @@ fn run_choice(mut choice: BlobChoice, swarms: &[&str]) -> (u64, Vec<ChoiceStep>,
     let mut placements = Vec::from_iter(placements).into_iter();
     let (mut steps, mut all_changes) = (Vec::new(), Vec::new());
     while steps.last() != Some(&ChoiceStep::Finish) {
-        let (step, changes) = choice.plan_step(&OwnLoads::new());
+        let (step, changes) = choice.plan_step(&OwnLoads::new(), is_late);
         all_changes.extend(changes);
         match &step {
             ChoiceStep::AddBlobs(count) => {
@@ -51,7 +55,7 @@ fn run_choice(mut choice: BlobChoice, swarms: &[&str]) -> (u64, Vec<ChoiceStep>,
 }
 
 fn choose_blob(swarms: &[&str]) -> (u64, Vec<ChoiceStep>, BTreeSet<u128>) {
-    run_choice(BlobChoice::new(swarms[0].len()), swarms)
+    run_choice(BlobChoice::new(swarms[0].len()), swarms, false)
 }
 
 #[test]
@@ -63,7 +67,7 @@ fn running_upload_changes_its_blob_only_from_three_chains_on_a_holder_and_for_a_
         (["0005....", "0003...."], 1),
     ] {
         assert_eq!(
-            run_choice(BlobChoice::for_running_upload(8), &swarms).0,
+            run_choice(BlobChoice::for_running_upload(8), &swarms, false).0,
             expected,
             "{swarms:?}"
         );
@@ -87,4 +91,11 @@ fn replies_overrule_the_gossip_and_only_the_holders_of_the_chosen_blob_stay_rese
 #[test]
 fn blob_with_four_always_on_members_is_preferred_to_one_with_three() {
     assert_eq!(choose_blob(&["000.....", "000.....", "0000...."]).0, 2);
+}
+
+#[test]
+fn late_choice_still_compares_one_batch_and_asks_its_best_blob() {
+    let swarms = ["0003....", "0002....", "0000...."];
+    let (sequence, steps, _) = run_choice(BlobChoice::new(8), &swarms, true);
+    assert_eq!((sequence, steps.len(), &steps[1]), (1, 4, &ChoiceStep::AddBlobs(7)));
 }

@@ -41,20 +41,20 @@ impl Uploader {
             let duration = choice.estimate_segment_duration(state.chunk_size).unwrap_or_default();
             duration.mul_f64(CHOICE_TIME_SHARE).clamp(CHOICE_TIMEOUT.start, CHOICE_TIMEOUT.end)
         };
-        while start.elapsed() < compute_timeout(choice) {
+        loop {
             let own_loads = choice.select_own_loads(&state.monitor.lock().holder_loads);
-            let (step, changes) = choice.plan_step(&own_loads);
+            let (step, changes) =
+                choice.plan_step(&own_loads, start.elapsed() >= compute_timeout(choice));
             state.send_reservations(changes);
             let peers = match step {
                 ChoiceStep::AddBlobs(blob_count) => return Some(blob_count),
                 ChoiceStep::QueryLoads(peers) => peers,
-                ChoiceStep::Finish => break,
+                ChoiceStep::Finish => return None,
             };
             let loads = query_loads(&state.pool, state.writer_id, &peers, LONG_REPLY_MARGIN).await;
             tracing::trace!(?loads, "asked the holders of a blob");
             loads.into_iter().for_each(|(peer_id, load)| choice.record_reply(peer_id, load));
         }
-        None
     }
 
     /// Returns the best blob of `choice`, and its chains. Those of a stream may start much later, so
