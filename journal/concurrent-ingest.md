@@ -2,6 +2,8 @@
 
 **Problem.** Among 4,000 peers, 35% of them always on, 32 to 64 writers with 10 times a holder's link had a median slowdown of 5.3 (2.0 to 16) once uploads [kept their tiers](upload-placement.md).
 
+[chain-plans.md](chain-plans.md) continues this, and replaces the choice of a blob and the model's figures.
+
 ## The bound
 
 A chain needs 4 of the 1,400 always-on links, so the campus carries 350 chains. 32 writers want 290, and 64 want 580. A file of *n* segments also needs 10/*n*. If any peer could store any segment,
