@@ -19,8 +19,7 @@ const MIN_SCAN_BYTES: u64 = 640 << 10;
 const MAX_PREFIX_BYTES: u64 = 16 << 20;
 /// The read-ahead is the scan's length, times its length in these units.
 const GROWTH_UNIT_BYTES: u64 = 8 << 10;
-/// A scan that follows one of a whole file starts with this much, which the holders need to fill a fast link.
-const INITIAL_AHEAD_BYTES: u64 = 64 << 20;
+
 /// A stream that waits for its first bytes extends its read-ahead to this, which takes 100 ms.
 const MAX_WAITING_BYTES: u64 = 128 << 20;
 
@@ -36,7 +35,6 @@ pub(super) struct Scan {
     /// The end of the reads that have continued from the start of the file.
     end: u64,
     started_at: Option<BootTime>,
-    follows_whole_file: bool,
     expects_whole_file: bool,
 }
 
@@ -50,8 +48,7 @@ impl Scan {
         let is_large = size > MAX_PREFIX_BYTES;
         if self.started_at.is_none() && is_large {
             // Until [`MIN_SCAN_BYTES`], each read would wait for a disk with an idle link.
-            self.follows_whole_file = READS_WHOLE_FILES.swap(false, Ordering::Relaxed);
-            self.expects_whole_file = self.follows_whole_file;
+            self.expects_whole_file = READS_WHOLE_FILES.swap(false, Ordering::Relaxed);
         }
         let elapsed = now - *self.started_at.get_or_insert(now);
         let prefix_bytes = size.clamp(MIN_SCAN_BYTES, MAX_PREFIX_BYTES);
@@ -66,9 +63,7 @@ impl Scan {
         let ahead_bytes = length.saturating_mul(length / GROWTH_UNIT_BYTES);
         let get_end = |ahead_bytes| self.end.saturating_add(ahead_bytes).min(size);
         // Sources that have answered quickly need no deep read-ahead, and can grow one quickly.
-        let has_initial_bytes = self.follows_whole_file && self.end >= MIN_SCAN_BYTES;
-        let initial_bytes = if has_initial_bytes { INITIAL_AHEAD_BYTES } else { 0 };
-        let link_bytes = (elapsed.as_secs_f64() * MAX_RATE as f64) as u64 + initial_bytes;
+        let link_bytes = (elapsed.as_secs_f64() * MAX_RATE as f64) as u64;
         match (self.end >= prefix_bytes, self.expects_whole_file) {
             (true, _) => Window { end: get_end(ahead_bytes), ..Window::default() },
             (false, true) => Window {
@@ -98,14 +93,13 @@ mod tests {
             (window.end / MIB, window.speculative_end / MIB)
         };
         assert_eq!(read_range(0, 0..MIB / 2, 0), (0, 0));
-        assert_eq!(read_range(0, MIB / 2..MIB - 1, 5), (0, 6));
-        assert_eq!(read_range(0, MIB - 1..MIB, 200), (0, 129));
+        assert_eq!(read_range(0, MIB / 2..MIB, 200), (0, 129));
         assert_eq!(read_range(0, 9 * MIB..10 * MIB, 300), (0, 0));
         assert_eq!(read_range(1, 0..MIB / 2, 0), (0, 0));
         assert_eq!(read_range(1, MIB / 2..MIB, 200), (0, 0));
         assert_eq!(read_range(1, MIB..MAX_PREFIX_BYTES, 300), (1024, 0));
         assert_eq!(read_range(2, 0..MIB / 2, 0), (0, 0));
-        assert_eq!(read_range(2, MIB / 2..MIB, 5), (0, 70));
+        assert_eq!(read_range(2, MIB / 2..MIB, 5), (0, 6));
         // Only the file that follows a whole one is a scan from its first read.
         let now = BootTime::ZERO;
         Scan::default().record_read(0..MAX_PREFIX_BYTES, 1 << 30, now);
