@@ -9,5 +9,7 @@
 - **What failed in 0.4.0:** A substitute counted only beside a voter that had not restarted, so that other recoveries needed `--force`. The write then survived.
   But `groups_of_each_size_recover_with_two_wiped_voters` and `small_group_recovers_with_a_wiped_voter_while_the_cluster_grows` failed: the promised
   recovery from two bad disks stopped, to guard against three. An operator's `--force` would also select the same old log. It was not kept.
+- **Since 0.4.0:** The voter no longer deletes the write when it returns. If it has applied it, the two logs [conflict](../log-ancestry.md). Otherwise it keeps a
+  [superseded index](forced-recovery-loses-writes.md), if the substitute is still a voter. Without that condition, each power cut under load would leave such states, because an unacknowledged entry looks the same.
 - **Cost:** None.
-- **Test:** Expected to fail: `new_peer_at_the_address_of_a_voter_completes_no_quorum_of_two_old_disks`.
+- **Test:** `voter_that_returns_after_a_recovery_with_its_substitute_keeps_its_unapplied_write` failed before. Expected to fail: `new_peer_at_the_address_of_a_voter_completes_no_quorum_of_two_old_disks`.

@@ -87,7 +87,7 @@ impl Group {
         Ok(())
     }
 
-    /// Keeps the idle state if it may have writes that a forced recovery has lost, and returns whether it
+    /// Keeps the idle state if it may have writes that a recovery has lost, and returns whether it
     /// did. The log that is about to replace it has `configuration`, `epochs` and `ancestry`.
     fn keep_superseded_state(
         &mut self,
@@ -100,10 +100,12 @@ impl Group {
         // A leader of release 0.3.0 has no ancestry, but its log is the best of the peers that it sealed.
         let is_survivor = ancestry.0.is_empty()
             && store.record().promised == Generation::from_term(position.term);
-        if is_survivor || !store.may_lose_writes_to(epochs, ancestry, position) {
+        if is_survivor
+            || !store.may_lose_writes_to(configuration, (epochs, ancestry), context.local.peer_id)
+        {
             return Ok(false);
         }
-        tracing::warn!(group = %self.id, "keeping the index that a forced recovery has superseded");
+        tracing::warn!(group = %self.id, "keeping the index that a recovery has superseded");
         store.keep_superseded_state(&context.host.database)?;
         Ok(true)
     }

@@ -1,8 +1,9 @@
-//! The state machines of logs that a forced recovery has replaced, although they may have had writes that
+//! The state machines of logs that a recovery has replaced, although they may have had writes that
 //! it lacks. They take part in nothing, and stay until an administrator discards them.
 
 use heronfs_namespace::Namespace;
-use heronfs_proto::consensus::LogPosition;
+use heronfs_proto::PeerId;
+use heronfs_proto::consensus::{Configuration, LogPosition};
 use serde::{Deserialize, Serialize};
 
 use super::applied_state::apply_commands;
@@ -37,21 +38,33 @@ impl Store {
         Some(self.get_superseded_namespace(index))
     }
 
-    /// Returns whether a forced recovery separates this log from the later one that has `epochs`, `ancestry`
-    /// and the entry `position`, and that is not known to have every request of this one.
+    /// Returns whether the later log that has `configuration`, `epochs` and `ancestry` may lack an acknowledged
+    /// write of this one: its recovery was forced, or has counted a substitute for this peer, `local_id`.
     pub(crate) fn may_lose_writes_to(
         &self,
-        epochs: &[u64],
-        ancestry: &Ancestry,
-        position: LogPosition,
+        configuration: &Configuration,
+        (epochs, ancestry): (&[u64], &Ancestry),
+        local_id: PeerId,
     ) -> bool {
+        let Some(own_configuration) = self.get_last_configuration() else { return false };
         // A follower may not know yet that the leader has acknowledged an entry.
         let last_position = self.log.get_last_position();
         let last_request = self.find_last_request(last_position.index);
         let last_request = last_request.unwrap_or(self.log.get_compacted_position());
-        self.has_log()
-            && epochs.last() != self.epochs.last()
-            && ![last_position, last_request].iter().any(|it| ancestry.has_entry(position, *it))
+        let position = configuration.position;
+        if epochs.last() != self.epochs.last() {
+            return ![last_position, last_request]
+                .iter()
+                .any(|it| ancestry.has_entry(position, *it));
+        }
+        let mut own_voters =
+            own_configuration.list_voters().filter(|(_, it)| it.peer_id == local_id);
+        let has_substitute = own_voters.any(|(_, own)| {
+            configuration
+                .list_voters()
+                .any(|(_, it)| it.address == own.address && it.peer_id != local_id)
+        });
+        has_substitute && ancestry.lacks_entry(position, last_request)
     }
 
     /// Applies the rest of the log, and moves the state machine to a slot of its own. [`Self::clear`] must

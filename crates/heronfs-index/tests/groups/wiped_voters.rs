@@ -2,6 +2,8 @@
 
 use heronfs_index::MemoryStorage;
 
+use heronfs_proto::consensus::GroupRequest;
+
 use crate::cluster::{Cluster, seconds};
 
 /// Writes "a" to as few voters as an acknowledgement needs, and returns the voters, those first.
@@ -87,6 +89,44 @@ fn new_peer_at_the_address_of_a_voter_completes_no_quorum_of_two_old_disks() {
     let mut cluster = restore_two_of_three_disks();
     cluster.wipe_peer(2);
     assert_ne!(cluster.read(0, "a"), Ok(false), "an acknowledged write is lost");
+}
+
+#[test]
+fn voter_that_returns_after_a_recovery_with_its_substitute_keeps_its_applied_write() {
+    let mut cluster = Cluster::with_group(3, 3);
+    let backups = [0, 1].map(|peer| (peer, cluster.peers[peer].storage.copy_synced()));
+    // The sync of the second write stores that the first is applied.
+    for name in ["a", "later"] {
+        cluster.write(0, name).unwrap();
+        cluster.run_for(seconds(5));
+    }
+    cluster.power_off(2);
+    backups.into_iter().for_each(|(peer, backup)| cluster.replace_disk(peer, backup));
+    let substitute = cluster.wipe_peer(2);
+    cluster.write(0, "b").unwrap();
+    cluster.peers[2].contact.address.set_port(9999);
+    cluster.start(2);
+    cluster.run_for(seconds(30));
+    assert!(cluster.read(0, "a").unwrap_err().to_string().contains("two conflicting logs"));
+    let others = [0, 1, substitute];
+    others.iter().for_each(|peer| cluster.power_off(*peer));
+    cluster.run_for(seconds(15));
+    cluster.call_group(2, GroupRequest::ForceRecovery(cluster.get_key()));
+    cluster.restart_all(&others);
+    cluster.wait_until_settled(4);
+    assert_eq!(cluster.read(0, "a"), Ok(true));
+    assert!(others.iter().all(|peer| cluster.peers[*peer].status.superseded_logs.len() == 1));
+}
+
+#[test]
+fn voter_that_returns_after_a_recovery_with_its_substitute_keeps_its_unapplied_write() {
+    let mut cluster = restore_two_of_three_disks();
+    cluster.wipe_peer(2);
+    cluster.write(0, "b").unwrap();
+    cluster.peers[2].contact.address.set_port(9999);
+    cluster.start(2);
+    cluster.wait_until_settled(4);
+    assert_eq!(cluster.peers[2].status.superseded_logs.len(), 1);
 }
 
 /// Cuts the power of 5 voters. One returns wiped, beside 5 new peers.
