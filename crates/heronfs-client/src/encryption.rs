@@ -14,7 +14,7 @@ use aws_lc_rs::cipher::{
 };
 use bytes::Bytes;
 use heronfs_cache::Cipher;
-use heronfs_memory::BlockBuffer;
+use heronfs_memory::OutputBuffer;
 use heronfs_proto::BLOCK_BYTES;
 use heronfs_proto::index::BlobKey;
 
@@ -106,7 +106,7 @@ pub(crate) fn decrypt_block(
         }
         .expect(VALID_ARGUMENTS);
     };
-    let plaintext = match (input.len() == BLOCK_BYTES).then(BlockBuffer::allocate) {
+    let plaintext = match (input.len() == BLOCK_BYTES).then(OutputBuffer::allocate) {
         Some(Ok(mut buffer)) => {
             decrypt_into(buffer.as_mut());
             buffer.freeze()

@@ -1,61 +1,69 @@
 //! Writes to a pipe without a copy under the pipe's mutex, on which its reader would spin.
-//!
-//! `vmsplice` passes references to pages, which the reader can keep for any time. The bytes are
-//! therefore copied to pages that are never written again.
 
 use std::fs::File;
 use std::io::{self, Write};
+use std::sync::atomic::Ordering;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
+use heronfs_proto::BLOCK_BYTES;
 use rustix::pipe::{IoSliceRaw, SpliceFlags, vmsplice};
 
-use crate::HugePageBuffer;
+use crate::output_buffer::{PIPE_WRITER_COUNT, SingleUseBuffer, is_single_use};
 
-const BUFFER_BYTES: usize = 2 << 20;
+/// `UIO_MAXIOV`.
+const MAX_SLICE_COUNT: usize = 1024;
 
-/// The write end of a pipe.
-pub struct PipeWriter {
-    pipe: File,
-    buffer: HugePageBuffer,
-    /// The pipe has the bytes of `buffer` before this offset.
-    offset: usize,
-}
+/// The write end of a pipe. It copies only those blocks that are not in a [`crate::OutputBuffer`] from
+/// its own lifetime.
+pub struct PipeWriter(File);
 
 impl PipeWriter {
     /// Wraps `pipe`.
     pub fn new(pipe: File) -> Self {
-        Self { pipe, buffer: HugePageBuffer::default(), offset: BUFFER_BYTES }
+        PIPE_WRITER_COUNT.fetch_add(1, Ordering::Relaxed);
+        Self(pipe)
     }
 
     /// Writes all of `blocks`.
     pub fn write_blocks(&mut self, blocks: &[Bytes]) -> io::Result<()> {
-        let mut end = self.offset;
-        for part in blocks.iter().flat_map(|block| block.chunks(BUFFER_BYTES)) {
-            if end + part.len() > BUFFER_BYTES {
-                self.send_bytes(end)?;
-                self.buffer = HugePageBuffer::default();
-                self.buffer.ensure_length(BUFFER_BYTES)?;
-                (self.offset, end) = (0, 0);
+        let mut parts = Vec::with_capacity(blocks.len());
+        for block in blocks.iter().filter(|block| !block.is_empty()) {
+            if is_single_use(block) {
+                parts.push(block.clone());
+                continue;
             }
-            self.buffer.as_mut()[end..][..part.len()].copy_from_slice(part);
-            end += part.len();
+            for part in block.chunks(BLOCK_BYTES) {
+                let mut buffer = SingleUseBuffer::allocate(part.len())?;
+                buffer.as_mut().copy_from_slice(part);
+                parts.push(Bytes::from_owner(buffer));
+            }
         }
-        self.send_bytes(end)
+        parts.chunks_mut(MAX_SLICE_COUNT).try_for_each(|parts| self.send_parts(parts))
     }
 
     #[expect(unsafe_code, reason = "`vmsplice` writes to memory if it is given a read end")]
-    fn send_bytes(&mut self, end: usize) -> io::Result<()> {
-        while self.offset < end {
-            let bytes = &self.buffer.as_ref()[self.offset..end];
-            let slices = [IoSliceRaw::from_slice(bytes)];
-            // SAFETY: `pipe` is a write end, and these bytes are not modified before they are unmapped.
-            match unsafe { vmsplice(&self.pipe, &slices, SpliceFlags::empty()) } {
-                Ok(byte_count) => self.offset += byte_count,
+    fn send_parts(&mut self, mut parts: &mut [Bytes]) -> io::Result<()> {
+        while !parts.is_empty() {
+            let slices = Vec::from_iter(parts.iter().map(|part| IoSliceRaw::from_slice(part)));
+            // SAFETY: this is a write end, and the pages of `parts` are never written again.
+            let Ok(mut byte_count) = (unsafe { vmsplice(&self.0, &slices, SpliceFlags::empty()) })
+            else {
                 // Some container runtimes deny the call. Any other error is repeated by the write.
-                Err(_) => self.pipe.write_all(bytes).map(|()| self.offset = end)?,
+                return parts.iter().try_for_each(|part| self.0.write_all(part));
+            };
+            while parts.first().is_some_and(|part| part.len() <= byte_count) {
+                byte_count -= parts[0].len();
+                parts = &mut parts[1..];
             }
+            parts.iter_mut().take(1).for_each(|part| part.advance(byte_count));
         }
         Ok(())
+    }
+}
+
+impl Drop for PipeWriter {
+    fn drop(&mut self) {
+        PIPE_WRITER_COUNT.fetch_sub(1, Ordering::Relaxed);
     }
 }
 
@@ -67,21 +75,46 @@ mod tests {
     use rustix::pipe::splice;
 
     use super::*;
+    use crate::{BlockBuffer, OutputBuffer};
 
-    #[test]
-    fn pages_that_the_reader_has_spliced_onward_keep_their_bytes() {
+    /// Writes the blocks of `create_block`, each batch after the previous one is dropped.
+    fn check_spliced_pages(create_block: fn(u8) -> Bytes) {
         let ((mut output, input), (mut kept, keeper)) = (io::pipe().unwrap(), io::pipe().unwrap());
-        let blocks = Vec::from_iter((1..100).map(|value| Bytes::from(vec![value; 60_001])));
-        let expected = blocks.concat();
         let writer = std::thread::spawn(move || {
-            let mut writer = PipeWriter::new(OwnedFd::from(input).into());
-            blocks.chunks(7).for_each(|batch| writer.write_blocks(batch).unwrap());
+            let (mut writer, mut expected) = (PipeWriter::new(OwnedFd::from(input).into()), vec![]);
+            for values in Vec::from_iter(1..100).chunks(7) {
+                let batch = Vec::from_iter(values.iter().copied().map(create_block));
+                writer.write_blocks(&batch).unwrap();
+                expected.extend(batch.concat());
+            }
+            expected
         });
         let kept_bytes = splice(&output, None, &keeper, None, 8192, SpliceFlags::empty()).unwrap();
         let mut actual = vec![0; kept_bytes];
         output.read_to_end(&mut actual).unwrap();
-        writer.join().unwrap();
+        let expected = writer.join().unwrap();
         kept.read_exact(&mut actual[..kept_bytes]).unwrap();
         assert!(actual == expected);
+    }
+
+    #[test]
+    fn pages_that_the_reader_has_spliced_onward_keep_their_bytes() {
+        check_spliced_pages(|value| Bytes::from(vec![value; 60_001]));
+        check_spliced_pages(|value| {
+            let mut buffer = BlockBuffer::allocate().unwrap();
+            buffer.as_mut().fill(value);
+            buffer.freeze()
+        });
+    }
+
+    #[test]
+    fn output_buffers_need_no_copy_and_keep_their_bytes() {
+        check_spliced_pages(|value| {
+            let mut buffer = OutputBuffer::allocate().unwrap();
+            buffer.as_mut().fill(value);
+            let block = buffer.freeze().slice(usize::from(value)..);
+            assert!(is_single_use(&block));
+            block
+        });
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use heronfs_exchange::{Block, Extent};
-use heronfs_memory::{BlockBuffer, SharedMemory};
+use heronfs_memory::{OutputBuffer, SharedMemory};
 use heronfs_proto::{BLOCK_BYTES, ChunkSize};
 use tokio::net::UnixStream;
 use tokio::time::timeout;
@@ -18,14 +18,14 @@ use crate::shared_records::get_slot_offset;
 /// An unverified block.
 pub(super) struct Record {
     header: Header,
-    buffer: BlockBuffer,
+    buffer: OutputBuffer,
     length: usize,
 }
 
 impl Record {
     fn allocate(extent: &Extent, index: u32) -> io::Result<Self> {
         let length = count_data_bytes(extent, &(index..index + 1));
-        Ok(Self { header: [0; HEADER_BYTES], buffer: BlockBuffer::allocate()?, length })
+        Ok(Self { header: [0; HEADER_BYTES], buffer: OutputBuffer::allocate()?, length })
     }
 }
 
