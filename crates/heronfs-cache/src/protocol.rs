@@ -83,6 +83,20 @@ pub(crate) enum Reply {
         origins: Vec<Origin>,
         slots: Vec<u8>,
     },
+    /// Replaces [`Self::SharedBlocks`] if a slot exceeds 255. A client of release 0.3.0 never occupies so many.
+    WideSharedBlocks {
+        origins: Vec<Origin>,
+        slots: Vec<u16>,
+    },
+}
+
+impl Reply {
+    pub fn from_slots(origins: Vec<Origin>, slots: Vec<u16>) -> Self {
+        match slots.iter().map(|&slot| u8::try_from(slot)).collect() {
+            Ok(slots) => Self::SharedBlocks { origins, slots },
+            Err(_) => Self::WideSharedBlocks { origins, slots },
+        }
+    }
 }
 
 /// The state of a host's cache. The counters start with its process.

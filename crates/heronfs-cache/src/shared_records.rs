@@ -22,12 +22,12 @@ use tokio::net::unix::WriteHalf;
 use crate::protocol::{Reply, write_frame};
 use crate::record::{HEADER_BYTES, RECORD_BYTES, encode_header};
 
-/// Each slot holds one record: 16 MiB in all. A client permits no more blocks in transit.
-const SLOT_COUNT: u8 = u8::MAX;
+/// Each slot holds one record: 32 MiB in all. A client permits no more blocks in transit.
+const SLOT_COUNT: u16 = 512;
 /// The first use of a slot costs more than the socket, so this many blocks of a stream take that.
 pub(crate) const UNSHARED_BLOCKS: u64 = 256;
 
-pub(crate) fn get_slot_offset(slot: u8) -> usize {
+pub(crate) fn get_slot_offset(slot: u16) -> usize {
     usize::from(slot) * RECORD_BYTES
 }
 
@@ -39,9 +39,9 @@ pub(crate) fn count_slots(memory: &SharedMemory) -> u64 {
 pub(crate) struct SharedRecordWriter {
     memory: Arc<SharedMemory>,
     /// The most recently freed is last, so that a stream touches only as many as it needs at once.
-    free_slots: Vec<u8>,
+    free_slots: Vec<u16>,
     /// Each with the number of blocks that the client has received once it has copied that slot.
-    used_slots: VecDeque<(u64, u8)>,
+    used_slots: VecDeque<(u64, u16)>,
 }
 
 impl SharedRecordWriter {
@@ -84,12 +84,12 @@ impl SharedRecordWriter {
 /// The slots of one batch.
 pub(crate) struct Slots {
     memory: Arc<SharedMemory>,
-    indexes: Vec<u8>,
+    indexes: Vec<u16>,
 }
 
 impl Slots {
     /// Writes the record of one of `blocks` to each slot, and returns their indexes.
-    pub fn write_blocks(self, blocks: &[DeliveredBlock]) -> Vec<u8> {
+    pub fn write_blocks(self, blocks: &[DeliveredBlock]) -> Vec<u16> {
         for (&slot, DeliveredBlock { block, .. }) in self.indexes.iter().zip(blocks) {
             let offset = get_slot_offset(slot);
             (self.memory.write_bytes(offset, &encode_header(block)))
@@ -100,7 +100,7 @@ impl Slots {
     }
 
     /// Like [`Self::write_blocks`], for the records in `range` of a cache `file`.
-    pub fn write_records(self, file: &File, range: Range<u64>) -> io::Result<Vec<u8>> {
+    pub fn write_records(self, file: &File, range: Range<u64>) -> io::Result<Vec<u16>> {
         let starts = range.clone().step_by(RECORD_BYTES);
         let ranges = self.indexes.iter().zip(starts).map(|(&slot, start)| {
             let (offset, length) = (get_slot_offset(slot), (range.end - start) as usize);

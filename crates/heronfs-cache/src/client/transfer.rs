@@ -295,7 +295,7 @@ impl Transfer {
         reader: &mut ReadHalf<'_>,
         position: u64,
         memory: &MemoryCell,
-    ) -> io::Result<(Extent, Vec<Origin>, Option<Vec<u8>>)> {
+    ) -> io::Result<(Extent, Vec<Origin>, Option<Vec<u16>>)> {
         let stall_timeout = self.get_timeout(self.shared.timeout.mul_f64(STALL_TIMEOUT_SHARE));
         let mut deadline = Instant::now() + stall_timeout;
         let reply = loop {
@@ -322,13 +322,15 @@ impl Transfer {
         };
         let (origins, slots) = match &reply {
             Reply::Blocks(origins) => (origins, None),
-            Reply::SharedBlocks { origins, slots }
-                if slots.len() == origins.len() && memory.get().is_some() =>
-            {
-                (origins, Some(slots.clone()))
+            Reply::SharedBlocks { origins, slots } => {
+                (origins, Some(slots.iter().copied().map(u16::from).collect()))
             }
+            Reply::WideSharedBlocks { origins, slots } => (origins, Some(slots.clone())),
             _ => return Err(describe_unexpected_reply(&reply)),
         };
+        if slots.as_ref().is_some_and(|it| it.len() != origins.len() || memory.get().is_none()) {
+            return Err(describe_unexpected_reply(&reply));
+        }
         let extent = self.demand.borrow().select_blocks(
             position,
             origins.len() as u32,

@@ -194,15 +194,21 @@ fn count_bytes_in_range(
 mod tests {
     use futures::future::BoxFuture;
     use heronfs_exchange::{Exchange, ExchangeConfig, Locator};
-    use heronfs_net::{ControlPool, HostDial, Network};
+    use heronfs_net::{ControlPool, Credential, HostDial, Network};
+    use tempfile::TempDir;
+    use tokio::io::AsyncWriteExt;
 
     use super::*;
+    use crate::protocol::encode_frame;
     use crate::{CacheConfig, Host};
 
-    struct OfflineHost;
+    /// Records the name of the thread of each stream.
+    #[derive(Clone, Default)]
+    struct OfflineHost(Arc<parking_lot::Mutex<Vec<String>>>);
 
     impl Host for OfflineHost {
         fn create_locator(&self) -> Locator {
+            self.0.lock().extend(std::thread::current().name().map(str::to_owned));
             Arc::new(|_, _| Box::pin(std::future::pending()))
         }
 
@@ -215,15 +221,45 @@ mod tests {
         }
     }
 
-    #[tokio::test]
-    async fn active_connection_ends_when_its_credential_expires() {
-        let cluster = heronfs_net::create_cluster(Default::default()).unwrap();
-        let (peer, parent) = (Network::new(&cluster.peer).unwrap(), tempfile::tempdir().unwrap());
+    fn open_cache(peer: &Credential, parent: &TempDir, host: OfflineHost) -> Arc<HostCache> {
+        let peer = Network::new(peer).unwrap();
         let config = ExchangeConfig { zone: String::new(), share_address: None };
         let exchange = Arc::new(Exchange::new(ControlPool::new(peer.clone()).0, config));
         let directory = parent.path().join("cache");
         let config = CacheConfig { directory, size_bytes: None, reserve_bytes: 0 };
-        let cache = HostCache::open(&config, peer, exchange, OfflineHost).unwrap();
+        HostCache::open(&config, peer, exchange, host).unwrap()
+    }
+
+    #[tokio::test]
+    async fn long_stream_moves_its_connection_to_the_workers_with_the_unread_requests() {
+        let cluster = heronfs_net::create_cluster(Default::default()).unwrap();
+        let (parent, host) = (tempfile::tempdir().unwrap(), OfflineHost::default());
+        let cache = open_cache(&cluster.peer, &parent, host.clone());
+        cache.exchange.set_worker_factory(|| {
+            let mut builder = tokio::runtime::Builder::new_multi_thread();
+            let runtime = builder.thread_name("fetch").worker_threads(1).enable_all().build();
+            Some(Box::leak(Box::new(runtime.ok()?)).handle().clone())
+        });
+        let ((mut socket, server_socket), mut frames) = (UnixStream::pair().unwrap(), Vec::new());
+        let client = cache.network.identity().clone();
+        tokio::spawn(cache.serve_client(server_socket, client));
+        for block_count in [1, 1000, 1] {
+            let open =
+                Request::Open { block_count, is_warming: false, accepts_shared_memory: false };
+            [open, Request::Close].iter().for_each(|request| encode_frame(request, &mut frames));
+        }
+        encode_frame(&Request::GetStatus, &mut frames);
+        socket.write_all(&frames).await.unwrap();
+        assert!(matches!(read_frame(&mut socket).await, Ok(Reply::Status(_))));
+        let is_on_workers = Vec::from_iter(host.0.lock().iter().map(|name| name == "fetch"));
+        assert_eq!(is_on_workers, [false, true, true]);
+    }
+
+    #[tokio::test]
+    async fn active_connection_ends_when_its_credential_expires() {
+        let cluster = heronfs_net::create_cluster(Default::default()).unwrap();
+        let parent = tempfile::tempdir().unwrap();
+        let cache = open_cache(&cluster.peer, &parent, OfflineHost::default());
         tokio::spawn(cache.serve_host());
         tokio::task::yield_now().await;
 

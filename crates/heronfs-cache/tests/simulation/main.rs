@@ -348,3 +348,17 @@ fn hits_between_misses_pass_through_the_shared_memory_without_a_fallback() {
     assert!(is_complete);
     assert!(origins.chunks(176).all(|pass| pass[96..] == [Origin::Cache; 80]), "{origins:?}");
 }
+
+#[test]
+fn long_stream_passes_over_16_mib_in_each_round_trip() {
+    let (mut scenario, blob) = start_with_long_file(Duration::ZERO);
+    assert!(!scenario.is_read_from_cache(&blob));
+    let released_at = BootTime::now() + Duration::from_secs(10);
+    scenario.cluster.run_until("the memory is released", |_| BootTime::now() >= released_at);
+    let (read, started_at) = (scenario.describe_whole_read(blob), BootTime::now());
+    let handle = scenario.cluster.start_read(Read { pass_count: 60, ..read });
+    let ReadResult { origins, is_complete } = scenario.cluster.finish_read(handle);
+    assert!(is_complete && origins.iter().all(|origin| *origin == Origin::Cache));
+    let step_count = (BootTime::now() - started_at).div_duration_f64(process::STEP) as usize;
+    assert!(step_count < origins.len() / 256, "{} blocks took {step_count} steps", origins.len());
+}

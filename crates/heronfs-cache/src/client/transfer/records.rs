@@ -33,7 +33,7 @@ impl Record {
 /// while the processor's cache has it.
 pub(super) fn copy_records(
     memory: &SharedMemory,
-    slots: &[u8],
+    slots: &[u16],
     extent: &Extent,
 ) -> impl Iterator<Item = Option<Record>> {
     slots.iter().zip(extent.blocks.clone()).map(|(&slot, index)| {

@@ -14,6 +14,7 @@ mod supply;
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use heronfs_exchange::{
@@ -75,7 +76,7 @@ struct State {
     /// The parts of `planned_count` and of `sent_count` that come from the exchange.
     missing_count: u64,
     consumed_count: u64,
-    /// Whether blocks were sent or the read-ahead has changed since [`Stream::advance_fetch`].
+    /// Whether blocks were sent or the read-ahead has changed since the fetch was last advanced.
     is_fetch_outdated: bool,
 }
 
@@ -101,7 +102,7 @@ struct Stream<'a> {
     client: &'a Identity,
     is_long: bool,
     is_warming: bool,
-    fetch: BlockStream,
+    fetch: Arc<BlockStream>,
     /// Whether `fetch` has reported progress since the last heartbeat.
     has_progressed: AtomicBool,
     state: watch::Sender<State>,
@@ -128,7 +129,7 @@ pub(super) async fn serve_stream(
         is_long,
         is_warming,
         state: watch::Sender::new(State { horizon: fetch.get_horizon(), ..State::default() }),
-        fetch,
+        fetch: Arc::new(fetch),
         has_progressed: AtomicBool::new(false),
     };
     let mut sender = Sender::new(&stream, writer, shared_records);
@@ -140,7 +141,7 @@ pub(super) async fn serve_stream(
         never = stream.supply_runs() => match never {},
         Err(error) = stream.receive_blocks() => Err(error),
         Err(error) = sender.send_runs() => Err(error),
-        never = stream.report_consumption() => match never {},
+        Err(error) = stream.report_consumption() => Err(error),
     };
     // `receive_blocks` has not seen the read-ahead of a client that pauses, or the blocks that the
     // reader of a private cache has taken from their common exchange.
@@ -178,23 +179,25 @@ impl Stream<'_> {
         Ok(())
     }
 
-    fn advance_fetch(&self) {
-        let state = self.state.borrow();
-        if !state.missing_ids.is_empty() || state.consumed_count > 0 {
-            self.fetch.advance(state.consumed_count, state.get_read_ahead_count());
-        }
-    }
-
     /// Each step of the read-ahead runs the scheduler and sends its requests, which takes longer than the
-    /// rest of a batch. This loop is polled last, so the batches of one wake-up share a step.
-    async fn report_consumption(&self) -> Infallible {
+    /// rest of a batch. It therefore has its own task, and the batches that are sent meanwhile share the next.
+    async fn report_consumption(&self) -> io::Result<Infallible> {
         loop {
-            self.wait_until(|state| state.is_fetch_outdated).await;
-            self.state.send_if_modified(|state| {
+            self.wait_until(|state| state.is_fetch_outdated && state.missing_count > 0).await;
+            let (consumed_count, read_ahead_count, has_used_disk) = self.update_state(|state| {
                 state.is_fetch_outdated = false;
-                false
+                (state.consumed_count, state.get_read_ahead_count(), state.supply_end > 0)
             });
-            self.advance_fetch();
+            let fetch = self.fetch.clone();
+            let step = tokio::spawn(async move {
+                fetch.advance(consumed_count, read_ahead_count);
+                (fetch.get_horizon(), has_used_disk.then(|| fetch.get_supply_end()))
+            });
+            let (horizon, supply_end) = step.await?;
+            self.update_state(|state| {
+                (state.horizon, state.supply_end) =
+                    (horizon, supply_end.unwrap_or(state.supply_end))
+            });
         }
     }
 
@@ -262,13 +265,8 @@ impl Stream<'_> {
             // The blocks of a stalled client stay in the exchange, which limits their total.
             self.wait_until(State::needs_fetched_blocks).await;
             let blocks = self.receive_batch(&self.fetch).await?;
-            let horizon = self.fetch.get_horizon();
-            let has_used_disk = self.state.borrow().supply_end > 0;
-            let supply_end = if has_used_disk { self.fetch.get_supply_end() } else { 0 };
-            let block_ids: Vec<_> = self.update_state(|state| {
-                (state.horizon, state.supply_end) = (horizon, supply_end);
-                state.missing_ids.drain(..blocks.len()).collect()
-            });
+            let block_ids =
+                self.update_state(|state| Vec::from_iter(state.missing_ids.drain(..blocks.len())));
             self.admit_blocks(
                 block_ids.into_iter().zip(blocks.iter().map(|it| &it.block)).collect(),
             )

@@ -121,17 +121,20 @@ impl Stream<'_> {
     /// Fetches `extent`, of which the disk has the prefix `stored`. Returns its end.
     fn queue_missing_run(&self, extent: Extent, stored: Option<Extent>) -> u32 {
         let (blob_id, blocks) = (extent.segment_id.blob_id, extent.blocks.clone());
-        self.update_state(|state| {
+        let first_read_ahead = self.update_state(|state| {
             let position = state.missing_count;
             state.spare_runs.extend(stored.map(|extent| SpareRun { extent, position }));
             state.planned_count += blocks.len() as u64;
             state.missing_count += blocks.len() as u64;
             state.runs.push_back(Run { extent: extent.clone(), is_stored: false });
             state.missing_ids.extend(blocks.clone().map(|index| BlockId { blob_id, index }));
+            state.is_fetch_outdated = true;
+            (position == 0).then(|| state.get_read_ahead_count())
         });
         self.record_download();
         self.fetch.push_extent(extent);
-        self.advance_fetch();
+        // The lookups and requests of the first runs do not wait for the plan of a thousand later ones.
+        first_read_ahead.inspect(|&block_count| self.fetch.advance(0, block_count));
         blocks.end
     }
 }

@@ -142,9 +142,9 @@ impl<'a, 'socket> Sender<'a, 'socket> {
     fn start_shared_batch(
         &mut self,
         origins: Vec<Origin>,
-        copy: impl FnOnce() -> io::Result<Vec<u8>> + Send + 'static,
+        copy: impl FnOnce() -> io::Result<Vec<u16>> + Send + 'static,
     ) {
-        let copy = async move { copy().map(|slots| Reply::SharedBlocks { origins, slots }) };
+        let copy = async move { copy().map(|slots| Reply::from_slots(origins, slots)) };
         self.pending_copies.push_back(tokio::spawn(copy));
     }
 
