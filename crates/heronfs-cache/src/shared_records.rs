@@ -19,12 +19,12 @@ use tokio::io::Interest;
 use tokio::net::UnixStream;
 use tokio::net::unix::WriteHalf;
 
-use crate::protocol::{Reply, write_frame};
+use crate::protocol::{Limits, Reply, write_frame};
 use crate::record::{HEADER_BYTES, RECORD_BYTES, encode_header};
 
 /// Each slot holds one record: 32 MiB in all. A client permits no more blocks in transit.
 const SLOT_COUNT: u16 = 512;
-/// The first use of a slot costs more than the socket, so this many blocks of a stream take that.
+/// The first use of a slot costs more than the socket, so a stream takes that while it may fetch only this many blocks.
 pub(crate) const UNSHARED_BLOCKS: u64 = 256;
 
 pub(crate) fn get_slot_offset(slot: u16) -> usize {
@@ -64,18 +64,20 @@ impl SharedRecordWriter {
     }
 
     /// Returns slots for `block_count` blocks that end at the stream's block `end`, or `None` if the
-    /// socket must carry them. The client has copied the first `received_count` blocks.
+    /// socket must carry them.
     pub fn allocate_slots(
         &mut self,
         block_count: usize,
         end: u64,
-        received_count: u64,
+        Limits { fetch_count, received_count, .. }: Limits,
     ) -> Option<Slots> {
         while let Some((_, slot)) = self.used_slots.pop_front_if(|it| it.0 <= received_count) {
             self.free_slots.push(slot);
         }
         let free_count = self.free_slots.len().checked_sub(block_count);
-        let indexes = self.free_slots.split_off(free_count.filter(|_| end > UNSHARED_BLOCKS)?);
+        let indexes = self
+            .free_slots
+            .split_off(free_count.filter(|_| end.max(fetch_count) > UNSHARED_BLOCKS)?);
         self.used_slots.extend(indexes.iter().map(|&slot| (end, slot)));
         Some(Slots { memory: self.memory.clone(), indexes })
     }
@@ -158,7 +160,8 @@ mod tests {
         let mut write_block = |end: u64, received_count| {
             let block =
                 Block { data: end.to_le_bytes().to_vec().into(), leaf_count: 1, proof: Vec::new() };
-            let slots = writer.allocate_slots(1, end, received_count)?;
+            let slots =
+                writer.allocate_slots(1, end, Limits { received_count, ..Limits::default() })?;
             Some(slots.write_blocks(&[DeliveredBlock { block, origin: Origin::Cache }]))
         };
         assert!((1..=UNSHARED_BLOCKS).all(|end| write_block(end, 0).is_none()));

@@ -18,7 +18,7 @@ use super::transfer::Transfer;
 /// trip. The consumers of a process share 32 MiB for that, which last 10 ms at 25 Gbit/s.
 const TOTAL_WINDOW_BLOCKS: u64 = 512;
 const MIN_WINDOW_BLOCKS: u64 = 2;
-/// A window grows from this by a quarter of the consumed blocks, so a reader that stops early wastes little.
+/// A window grows from this by the consumed blocks, so a reader that stops early wastes little.
 const INITIAL_WINDOW_BLOCKS: u64 = 128;
 /// A longer wait for the next block is a stall.
 const STALL_DURATION: Duration = Duration::from_millis(200);
@@ -133,7 +133,7 @@ impl CachedStream {
             Route::Cache { demand, .. } => {
                 let share =
                     TOTAL_WINDOW_BLOCKS / self.shared.consumer_count.load(Ordering::Relaxed);
-                (demand, share.clamp(MIN_WINDOW_BLOCKS, INITIAL_WINDOW_BLOCKS + consumed_count / 4))
+                (demand, share.clamp(MIN_WINDOW_BLOCKS, INITIAL_WINDOW_BLOCKS + consumed_count))
             }
         };
         demand.send_if_modified(|demand| {

@@ -201,7 +201,7 @@ impl Transfer {
                 let slot_count = memory.get().map_or(u64::MAX, |it| count_slots(it));
                 let (extents, limits) = forwarded.take_changes(&demand, max_count, slot_count);
                 let requests = extents.into_iter().map(&mut delegate_extent).map(Request::Push);
-                for request in requests.chain(limits.map(Request::Advance)) {
+                for request in limits.map(Request::Advance).into_iter().chain(requests) {
                     encode_frame(&request, &mut output);
                 }
             }

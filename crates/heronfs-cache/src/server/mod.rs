@@ -32,6 +32,7 @@ use crate::CacheStatus;
 const CAPACITY_INTERVAL: Duration = Duration::from_secs(2);
 /// The blocks in the process's memory are released after this long without a download.
 const MEMORY_RELEASE_DELAY: Duration = Duration::from_secs(6);
+const DOWNLOAD_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const MIN_SWEEP_INTERVAL: Duration = Duration::from_secs(15);
 
 /// The settings of a [`HostCache`].
@@ -233,7 +234,12 @@ impl HostCache {
     async fn release_idle_memory(&self) {
         loop {
             self.downloaded.notified().await;
-            while timeout(MEMORY_RELEASE_DELAY, self.downloaded.notified()).await.is_ok() {}
+            let wait_for_download = async || {
+                // Each batch would otherwise wake this task.
+                sleep(DOWNLOAD_CHECK_INTERVAL).await;
+                self.downloaded.notified().await;
+            };
+            while timeout(MEMORY_RELEASE_DELAY, wait_for_download()).await.is_ok() {}
             self.exchange.clear_cache();
         }
     }

@@ -39,6 +39,9 @@ use crate::shared_records::{SharedRecordWriter, UNSHARED_BLOCKS};
 /// Bounds the blocks that a client can take from the budget of the exchange.
 const MAX_PENDING_BLOCKS: u64 = 128;
 
+/// The loops that process extents let the others run after this many, about half a millisecond.
+const EXTENTS_PER_YIELD: u64 = 16;
+
 /// The fields of [`Request::Open`].
 pub(super) struct StreamOptions {
     pub block_count: u64,
@@ -202,6 +205,7 @@ impl Stream<'_> {
     }
 
     async fn receive_requests(&self, reader: &mut (impl AsyncRead + Unpin)) -> io::Result<()> {
+        let mut extent_count = 0u64;
         loop {
             match read_frame(reader).await? {
                 Request::Push(extent)
@@ -213,6 +217,10 @@ impl Stream<'_> {
                         state.pushed_count += extent.blocks.len() as u64;
                         state.unplanned_extents.push_back(extent);
                     });
+                    extent_count += 1;
+                    if extent_count.is_multiple_of(EXTENTS_PER_YIELD) {
+                        tokio::task::yield_now().await;
+                    }
                 }
                 Request::Advance(limits) => self.update_state(|state| {
                     let previous_count = state.get_read_ahead_count();

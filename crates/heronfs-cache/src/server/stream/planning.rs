@@ -12,7 +12,7 @@ use heronfs_proto::{BootTime, ChunkId};
 
 use super::preparation::{MAX_OPEN_RUNS, PendingRun};
 use super::supply::SpareRun;
-use super::{Run, Stream};
+use super::{EXTENTS_PER_YIELD, Run, Stream};
 use crate::extent::{locate_leaves, slice_extent};
 use crate::record::count_record_bytes;
 use crate::server::disk_read::StoredRun;
@@ -24,7 +24,7 @@ const PROBE_TIMEOUT: Duration = Duration::from_millis(20);
 impl Stream<'_> {
     /// A run is classified as late as possible, because another stream may store it meanwhile.
     pub(super) async fn plan_runs(&self) -> Infallible {
-        let mut may_probe_disk = true;
+        let (mut may_probe_disk, mut run_count) = (true, 0u64);
         loop {
             self.wait_until(|state| !state.unplanned_extents.is_empty()).await;
             let extent = self.update_state(|state| state.unplanned_extents.pop_front());
@@ -48,8 +48,9 @@ impl Stream<'_> {
                     None if is_stored => self.queue_missing_run(rest, Some(run)),
                     None => self.queue_missing_run(run, None),
                 };
-                if is_stored {
-                    // The first blocks are sent while the files of a thousand later runs are examined.
+                run_count += 1;
+                if is_stored || run_count.is_multiple_of(EXTENTS_PER_YIELD) {
+                    // The first blocks are sent while a thousand later runs are planned.
                     tokio::task::yield_now().await;
                 }
             }

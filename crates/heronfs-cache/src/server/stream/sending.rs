@@ -219,7 +219,7 @@ impl<'a, 'socket> Sender<'a, 'socket> {
     /// Returns slots for the latest batch, which has `block_count` blocks.
     fn allocate_slots(&mut self, block_count: usize) -> Option<Slots> {
         let State { sent_count, limits, .. } = *self.stream.state.borrow();
-        self.shared_records.as_mut()?.allocate_slots(block_count, sent_count, limits.received_count)
+        self.shared_records.as_mut()?.allocate_slots(block_count, sent_count, limits)
     }
 
     /// Sends the first `length` bytes of `run`, which are `block_count` records, and removes them.
