@@ -1,13 +1,16 @@
 //! Makes cached blocks readable without blocking.
 
 use std::fs::File;
-use std::ops::Range;
+use std::ops::{Deref, Range};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::os::unix::fs::MetadataExt;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use heronfs_exchange::MIN_DISK_SPEEDUP;
 use heronfs_memory::{MappedPages, is_resident, load_pages};
 use heronfs_proto::{BootTime, ChunkId};
+use tokio::runtime::Handle;
 
 use super::{DiskAccess, HostCache, Requester};
 
@@ -21,18 +24,51 @@ pub(super) const RESIDENCE_TIME: Duration = Duration::from_secs(1);
 const MIN_MEASURED_BYTES: u64 = 4 << 20;
 const DEFAULT_LINK_RATE: f64 = 125e6;
 
+/// An open cache file, and the pages that are mapped from it.
+pub(super) struct OpenFile {
+    /// Present until the drop.
+    file: Option<File>,
+    pages: OnceLock<MappedPages>,
+}
+
+impl Deref for OpenFile {
+    type Target = File;
+
+    fn deref(&self) -> &File {
+        self.file.as_ref().expect("only the drop takes the file")
+    }
+}
+
+impl AsFd for OpenFile {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        File::as_fd(self)
+    }
+}
+
+impl Drop for OpenFile {
+    /// The last reference to an evicted file deletes it, which waits for its writeback and for the journal.
+    fn drop(&mut self) {
+        if self.metadata().is_ok_and(|metadata| metadata.nlink() == 0)
+            && let Ok(runtime) = Handle::try_current()
+        {
+            let references = (self.file.take(), self.pages.take());
+            runtime.spawn_blocking(move || drop(references));
+        }
+    }
+}
+
 /// Consecutive records in the file of a chunk.
 #[derive(Clone)]
 pub(super) struct StoredRun {
     pub chunk_id: ChunkId,
-    pub file: Arc<File>,
+    pub file: Arc<OpenFile>,
     pub range: Range<u64>,
-    pages: Arc<OnceLock<MappedPages>>,
 }
 
 impl StoredRun {
     pub fn new(chunk_id: ChunkId, file: File, range: Range<u64>) -> Self {
-        Self { chunk_id, file: Arc::new(file), range, pages: Arc::default() }
+        let file = Arc::new(OpenFile { file: Some(file), pages: OnceLock::new() });
+        Self { chunk_id, file, range }
     }
 
     pub fn is_resident(&self) -> bool {
@@ -40,13 +76,13 @@ impl StoredRun {
     }
 
     pub fn is_retained(&self) -> bool {
-        self.pages.get().is_some()
+        self.file.pages.get().is_some()
     }
 
     /// Keeps the run in the page cache while a clone of it exists. It blocks unless the run is
     /// resident, and returns false if the run is unreadable.
     pub fn retain_pages(&self) -> bool {
-        load_pages(&self.file, self.range.clone()).map(|pages| self.pages.set(pages)).is_some()
+        load_pages(&self.file, self.range.clone()).map(|pages| self.file.pages.set(pages)).is_some()
     }
 }
 
@@ -116,5 +152,31 @@ impl HostCache {
         };
         self.host.run_disk_job(access, Box::new(load)).await;
         receiver.await == Ok(true)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::fd::AsRawFd;
+
+    use heronfs_proto::{BlobId, VolumeId};
+
+    use super::*;
+
+    #[test]
+    fn evicted_file_is_closed_by_a_blocking_thread() {
+        let runtime =
+            tokio::runtime::Builder::new_current_thread().max_blocking_threads(1).build().unwrap();
+        let (sender, receiver) = std::sync::mpsc::channel::<()>();
+        runtime.spawn_blocking(move || receiver.recv());
+        let file = tempfile::tempfile().unwrap();
+        let path = format!("/proc/self/fd/{}", file.as_raw_fd());
+        let target = std::fs::read_link(&path).ok();
+        let blob_id = BlobId { volume_id: VolumeId(1), epoch: 0, sequence: 0 };
+        runtime.block_on(async { drop(StoredRun::new(ChunkId { blob_id, index: 0 }, file, 0..0)) });
+        assert_eq!(std::fs::read_link(&path).ok(), target, "the runtime's thread has closed it");
+        drop(sender);
+        runtime.block_on(runtime.spawn_blocking(|| ())).unwrap();
+        assert_ne!(std::fs::read_link(&path).ok(), target);
     }
 }
