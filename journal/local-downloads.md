@@ -46,6 +46,18 @@ No write waits for an allocation, so a host that must compact its memory falls b
 
 In the profile of a cold `get`, its writes take half a core and its allocations another half. The limit is then the peer's fetch: `cat` to `/dev/null` had 2.5 GB/s.
 
+On an idle Zen 3 guest with 32 cores, 3 runs of `testbed/benchmark-cpu --file-mib 1024`. The later binary also has changes to the scheduler.
+
+| GB/s (CPU) | d4c13973 | 7f569285 |
+|---|---|---|
+| `get` from the host's cache | 2.25 (2.92) | 2.65 (2.18) |
+| Cold `get` | 1.62 (5.20) | 1.75 (4.07) |
+| Cold `cat` | 2.41 (2.63) | 2.10 (2.63) |
+
+**The target of 3 GB/s is missed,** by `cat` too. What remains between the two was not profiled there.
+
+On Linux 6.1, in an emulator, `get` obtained huge pages and the right bytes. A C program that collapsed a file beside three writers found no wrong byte in 476 rounds, nor in 11 on that kernel.
+
 ## Python
 
 `get_file` waited for each write, took the GIL after each MiB, and wrote nothing back before its `fsync`. It now uses the same writer, in steps of 50 ms. The two changes were measured together.

@@ -37,14 +37,20 @@ The empty queue alone slows a fast client, so it is set only if Reno could be se
 
 ## At the real rates
 
-60 peers with 1 Gbit/s and cold disks, one reader with 10 Gbit/s and its peer, files of 1 GiB, no fault. The middle column includes the changes to the hand-over and to the scheduler.
+60 peers with 1 Gbit/s and cold disks, one reader with 10 Gbit/s and its peer, files of 1 GiB, no fault. Both columns include the changes to the hand-over and to the scheduler, and only the two settings differ.
 
-| slowdown | before | with all changes | `cat` in the same run |
-|---|---|---|---|
-| Median of 6; of 10 and of 12 | 1.41 (most found the start of the file in the cache) | 1.21 and 1.14 | 1.09 |
-| Slowest | 1.57 | 1.35 and 1.38 | 1.26 |
+| slowdown of 10 reads: median; slowest | without | with |
+|---|---|---|
+| 13 cores | 1.39; 1.53 | **1.16**; 1.54 |
+| Beside 6 busy loops | 1.79; 1.89 | **1.59**; 1.72 |
 
-**The target of 1.08 is missed.** The first byte takes as long as that of `cat`, about 40 ms. In the first 140 ms the link is full, but the consumer gets about a quarter of its rate, because blocks arrive out of order.
+The second row tests the worry that an empty queue starves curl whenever the endpoint wakes late. It does not. Beside 11 busy loops the C server had 1.19 GB/s instead of 0.82.
+Two other runs with the settings had medians of 1.21 and 1.14, and `cat` had 1.09 beside the first.
+
+**The whole `real_rates` had 1.81, and 2.47 at worst,** in one run of 7f569285 on a Zen 3 guest with 19.5 busy and 2.6 stolen cores. Its fetches waited for the consumer for 34% of their time.
+The 1.66 above is from another machine, so the two do not compare. That machine needs about 1.5 times the CPU time for each byte, so curl is probably slower than the link there; it was not measured alone.
+
+**The target of 1.08 is missed.** On the 13 cores, the first byte takes as long as that of `cat`, about 40 ms. In the first 140 ms the link is full, but the consumer gets about a quarter of its rate, because blocks arrive out of order.
 It is then 100 MiB behind. `cat` makes most of that up, and curl does not: it ends about 60 ms after the link, against 20.
 
 ## Other clients
