@@ -25,7 +25,7 @@ Four `dd` of the same file ran at **0.24 GB/s**. They share the pages, so each m
 | option | result |
 |---|---|
 | One read-ahead for each inode (not built) | It follows 4 runs and one stride, so 16 jobs in different parts of a file would displace each other. |
-| **A read that continues a run of one of the last 16 handles joins it** | 1.7 and 2.8 GB/s for hits. At the real rates, 1.1 and 1.2 s, as for one job. |
+| **A read that continues a run of one of the last 16 handles joins it** | 1.7 and 2.8 GB/s for hits. At the real rates, 1.1 and 1.2 s, where one job took 1.0 to 1.1. |
 
 ## A partly cached file
 
@@ -45,10 +45,20 @@ The kernel evicts scattered pages. The daemon saw only one miss at a time, so af
 | 128 ranges of 2 MiB | 1,147; 1,450 | 1,018 | 728; 782 | 240 |
 | 8 ranges of 16 MiB | 1,087; 1,171 | 580 | 706; 846 | 123 |
 
-`dd`, the pipe and the CRC alone take 540 ms. Holes within 1 MiB are merged, because a disk reads that in the time of a seek.
+`dd`, the pipe and the CRC alone take 540 ms. Later series beside more builds had 660 to 1,120 ms for the 256 pages. Holes within 1 MiB are merged, because a disk reads that in the time of a seek.
+
+| cost, 3 or 4 alternating runs, medians | before | first version | now |
+|---|---|---|---|
+| 2,000 random reads of 4 KiB from the host's cache, of a file that was evicted whole | 969 ms | 921 ms | |
+| 1,000 such reads, each with its own `open`, with a fifth of the file evicted | 2.9 s | **4.8 s** | 3.0 s |
+| The watchdog's CPU time for those | 0.1 s | **4.2 s** | 0.4 s |
+| 100 consecutive reads of 2 MiB, each with its own `open`, at the real rates | 1,250 ms, 206 MiB received | 798 ms, **351 MiB** | |
+
+The back-off after a failed query belongs to a handle, so it does not help a reader that opens the file each time. The watchdog therefore stops at the first hole in the gap.
+In the last row each read looks like a scan that has passed the cached prefix, and so fetches ahead until its `close`.
 
 The mapping has two traps. For a direct descriptor, which the watchdog's others are, a private `mmap` drops every page of the file. And FUSE writes modified pages back in any `munmap`, with the address space locked,
-which could stop the threads that end leases. So the query runs only without writers, and an `open` with `O_RDWR` waits for it. Both are from reading the kernel's behavior, and neither was provoked.
+which could stop the threads that end leases. So the query runs only without writers, and an `open` with `O_RDWR` waits for it. Neither trap was provoked in a test.
 
 ## The loaders
 
@@ -67,6 +77,7 @@ Each row is within the noise, and together they gain about a tenth for hits, and
 
 | tried | result |
 |---|---|
+| 8 loaders | Hits had 2.86 GB/s against 3.26, and the loaders took 0.95 against 0.67 (4 runs). |
 | 4 session threads; 6 loaders; a buffer of 40 MiB; steps of 8 MiB | All within the noise, cold and for hits. |
 | 64 MiB of read-ahead from the first read, after a file that was read whole | The link was full 9 ms earlier, and 6 runs had a median of 967 ms against 988. Once the scheduler fetched the head first, the gain was gone: 988 against 967 (9 runs), and 1,096 against 1,074 (10 runs). **Removed again;** commit 1e5fee44 has it. |
 
@@ -90,3 +101,5 @@ A mount without a peer was not changed. It had 1.2 to 2.1 GB/s where `cat` had 3
 ## Tests
 
 Three threads made 186 scans of 200 MiB by `read` and by mappings, with pauses, beside random evictions, writable opens and killed watchdogs. One of the two files was edited and appended to. 161 sparse runs started, and no byte was wrong.
+
+On Debian's Linux 6.1 in QEMU, three descriptors shared one stream of 14 MiB, and a reread listed exactly its holes. The suite's files of 96 MiB could not be stored there in time, on a loaded machine.

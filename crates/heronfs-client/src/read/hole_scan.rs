@@ -25,6 +25,8 @@ const MAX_BACKOFF_COUNT: u32 = 1024;
 pub struct HoleQuery {
     /// The part of the file whose holes are needed.
     pub range: Range<u64>,
+    /// A hole in this part of `range` shows that the reader is no scan, so later ones need not be listed.
+    pub checked_range: Range<u64>,
     /// The bytes between two reads.
     gap: Range<u64>,
 }
@@ -58,20 +60,22 @@ impl HoleScan {
         }
         self.is_query_running = true;
         let start = gap.start.max(offset.saturating_sub(MAX_QUERIED_GAP_BYTES));
-        Some(HoleQuery { range: start..size.min(offset + MAX_QUERIED_AHEAD_BYTES), gap })
+        // The blocks at both ends of the gap can have pages of its two reads.
+        let block_length = BLOCK_BYTES as u64;
+        let margin = MAX_OVERTAKEN_BYTES.min((offset - gap.start) / 2).max(block_length);
+        let checked_range = start.next_multiple_of(block_length)..offset.saturating_sub(margin);
+        let range = start..size.min(offset + MAX_QUERIED_AHEAD_BYTES);
+        Some(HoleQuery { range, checked_range, gap })
     }
 
     /// Returns the bytes that the reader has passed since the start of the gap, if it is sequential.
     pub fn finish_query(
         &mut self,
-        HoleQuery { range, gap }: &HoleQuery,
+        HoleQuery { checked_range, gap, .. }: &HoleQuery,
         holes: Option<&SparseRanges>,
     ) -> Option<Range<u64>> {
-        // The blocks at both ends of the gap can have pages of its two reads.
-        let block_length = BLOCK_BYTES as u64;
-        let margin = MAX_OVERTAKEN_BYTES.min((gap.end - gap.start) / 2).max(block_length);
-        let checked = range.start.next_multiple_of(block_length)..gap.end.saturating_sub(margin);
-        let is_scan = self.end > gap.end && holes.is_some_and(|it| it.count_bytes(checked) == 0);
+        let is_scan = self.end > gap.end
+            && holes.is_some_and(|it| it.count_bytes(checked_range.clone()) == 0);
         self.is_query_running = false;
         (self.skipped_count, self.backoff_count) = match is_scan {
             true => (0, 0),

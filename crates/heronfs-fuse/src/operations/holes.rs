@@ -31,7 +31,11 @@ impl FileSystem {
             if !inode.lock_state().can_preload(handle_id, reader.entry().version) {
                 return reader.finish_hole_query(query, None);
             }
-            let build_task = |path| Task::ListHoles { path, range: query.range.clone() };
+            let build_task = |path| Task::ListHoles {
+                path,
+                range: query.range.clone(),
+                checked_range: query.checked_range.clone(),
+            };
             let output = file_system.run_with_purpose(&inode, Purpose::Mapping, build_task).await;
             reader.finish_hole_query(query, output.and_then(|output| decode_holes(&output)));
         });

@@ -179,7 +179,9 @@ fn send_reply(replies: &PacketQueue, token: u64, output: Option<Vec<u8>>) {
 
 fn run_task(invalidator: &Invalidator, task: Task) -> Option<Vec<u8>> {
     let is_success = match task {
-        Task::ListHoles { path, range } => return list_holes(path.as_ref(), range),
+        Task::ListHoles { path, range, checked_range } => {
+            return list_holes(path.as_ref(), range, &checked_range);
+        }
         Task::DropPages { inode_number, range } => invalidator.drop_range(inode_number, &range),
         Task::DropUnlockedPage { inode_number, offset } => {
             invalidator.drop_range(inode_number, &(offset..offset + PAGE_BYTES));

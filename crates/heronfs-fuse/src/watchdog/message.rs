@@ -57,8 +57,9 @@ pub(crate) enum Task {
     CompareLength { path: OsString, length: u64 },
     /// Makes the kernel load each range that a read of the file `path` returns, until one returns none.
     LoadPages { path: OsString },
-    /// Outputs the first parts of `range` that the page cache lacks of the file `path`.
-    ListHoles { path: OsString, range: Range<u64> },
+    /// Outputs the first parts of `range` that the page cache lacks of the file `path`. It stops at one in
+    /// `checked_range`.
+    ListHoles { path: OsString, range: Range<u64>, checked_range: Range<u64> },
     /// Makes the kernel forget `name` in the directory `parent`, and waits for that directory's lock.
     DropName { parent: u64, name: String },
 }

@@ -27,6 +27,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(5);
 /// Recent kernels load the first length with one request. Older ones truncate an advice to the second, the
 /// read-ahead of a descriptor with `POSIX_FADV_SEQUENTIAL`. An advice for loaded pages sends no request.
 const ADVICE_LENGTHS: [u64; 2] = [1 << 20, 256 << 10];
+/// `mincore` takes about 0.1 ms for this much, which is all that the query of a random reader needs.
+const RESIDENCY_PART_BYTES: u64 = 16 << 20;
 /// An encoded range has at most 20 bytes.
 const MAX_HOLE_COUNT: usize = MAX_PACKET_BYTES / 20 - 1;
 
@@ -84,8 +86,22 @@ pub(super) fn load_pages(path: &Path) -> bool {
 }
 
 /// Returns the output for [`decode_holes`]. The mapping is never accessed, so it sends no request.
-pub(super) fn list_holes(path: &Path, range: Range<u64>) -> Option<Vec<u8>> {
-    let holes = SparseRanges::from_iter(list_absent_pages(&File::open(path).ok()?, range).ok()?);
+pub(super) fn list_holes(
+    path: &Path,
+    range: Range<u64>,
+    checked_range: &Range<u64>,
+) -> Option<Vec<u8>> {
+    let (file, mut holes) = (File::open(path).ok()?, SparseRanges::default());
+    'parts: for start in range.clone().step_by(RESIDENCY_PART_BYTES as usize) {
+        let part = start..range.end.min(start + RESIDENCY_PART_BYTES);
+        for page in list_absent_pages(&file, part).ok()? {
+            let is_checked = checked_range.contains(&page.start);
+            holes.push_range(page);
+            if is_checked || holes.as_slice().len() > MAX_HOLE_COUNT {
+                break 'parts;
+            }
+        }
+    }
     let holes = holes.as_slice();
     Some(encode_packet(&&holes[..holes.len().min(MAX_HOLE_COUNT)]))
 }
@@ -124,4 +140,20 @@ pub(super) fn has_length(path: &Path, length: u64) -> bool {
 fn has_cached_length(file: impl AsFd, length: u64) -> bool {
     let flags = AtFlags::STATX_DONT_SYNC | AtFlags::EMPTY_PATH;
     statx(file, "", flags, StatxFlags::SIZE).is_ok_and(|attributes| attributes.stx_size == length)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn list_of_holes_ends_at_one_in_the_checked_range() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        file.as_file().set_len(64 << 20).unwrap();
+        let get_end = |checked_range| {
+            let output = list_holes(file.path(), 0..64 << 20, &checked_range).unwrap();
+            decode_holes(&output).unwrap().as_slice().last().unwrap().end >> 20
+        };
+        assert_eq!([0..0, 20 << 20..30 << 20].map(get_end), [64, 20]);
+    }
 }
