@@ -79,8 +79,12 @@ A segment has 6.2 to 6.3 holders, and 0.2% lack an always-on copy, against 0.5% 
 The median of 8 files mostly shows their sizes, which are 5 to 15 segments. The second files end among fewer writers, which favors the slower client. The last change took the verdicts of slowness from 11 to 2.
 A mean *T* of 2.2 to 2.35 would give the campus a median of about that (extrapolated), so the target of 2.2 is at the edge of this design.
 
+With unknown lengths, the first 4 files had *T* = 2.88, 3.54, 2.25 and 2.81, with at most three chains on a holder; one changed its blob. The earlier client had up to five, and had finished none of them at 2.96, when its run ended.
+At these slow rates a stream's last segments opened after 30 s, because its backlog is what its chains send in 24 s. That was not changed.
+
 ## Wrong guesses
 
+- Streams first reserved all 16 segments, as in that run. A short one then misled the next writer for 5 s, which compared 64 blobs in 15 to 19 of 20 writes on an idle cluster. They now reserve nothing.
 - Preferring swarms with many always-on members, drawing 32 blobs whenever another writer is seen, and trying the blobs with equal bottlenecks changed the median by less than the seeds do.
 - I took `link_busy` for a lower bound. It outlasts an upload by a second, so a writer's second file compared 45 blobs among 160 peers. The large batches now wait for replies, and it compares 13.
 - The first real run of the plan showed no gain, with *T* = 2.83 although no holder had three chains. Its 13 cores were saturated at 150 Mbit/s, and the largest files waited for their input.

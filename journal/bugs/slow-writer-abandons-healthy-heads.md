@@ -7,7 +7,7 @@
 - **Second cause:** at 128 kbit/s, 300 kB still took 92 s, against 43 s in 0.3.0. The chunk's `Begin` shared a TLS record of 16 KiB with its first block, so the head could send no heartbeat for a second.
   It was bypassed as silent, and its socket sent the whole chunk beside the next heads. 0.3.0 had that fault too.
 - **Second fix:** the first `Begin` of a hop has its own write. That alone made the write at 64 kbit/s fail, because no head completed a block in its time. So a holder also reports the parts of a writer's block that has taken 3.5 s.
-  With that report for a forwarder's blocks too, the slowest write beside two lossy peers took 53 s instead of 28 s, in one run.
+  No write beside two lossy peers failed. The slowest of about 105 took 28, 53 and 55 s in three runs, against 28 s in two runs before; that was not traced.
 - **Result,** in 2 runs each: 27 and 28 s at 128 kbit/s; 37 s at 64 kbit/s, against 77 s in 0.3.0; and 41 and 45 s at 256 kbit/s, against 41 s.
 - **Cost:** the next chunk for a reset holder needs a new connection. Below about 200 kbit/s the first two heads are still bypassed, as lossy ones would be, which takes 6 s and leaves that chunk's last two copies to replica control.
 - **Tests:** `connection_to_a_head_that_receives_no_block_is_reset`, `only_the_first_stream_of_a_hop_begins_in_a_write_without_blocks`, `part_of_a_block_that_takes_seconds_counts_as_progress`.

@@ -45,7 +45,7 @@ impl Uploader {
             let own_loads = choice.select_own_loads(&state.monitor.lock().holder_loads);
             let (step, changes) =
                 choice.plan_step(&own_loads, start.elapsed() >= compute_timeout(choice));
-            state.send_reservations(changes);
+            state.send_reservations(changes, !choice.is_running());
             let peers = match step {
                 ChoiceStep::AddBlobs(blob_count) => return Some(blob_count),
                 ChoiceStep::QueryLoads(peers) => peers,
@@ -71,14 +71,16 @@ impl Uploader {
             }
         }
         drop(monitor);
-        self.0.send_reservations(changes);
+        self.0.send_reservations(changes, is_starting);
         (blob_id, chains)
     }
 }
 
 impl UploaderState {
-    fn send_reservations(&self, changes: Vec<ReservationChange>) {
-        if self.network.get_feature_level() < FeatureLevel::LEVEL_4 {
+    /// Sends nothing unless the upload `is_starting` all its chains. A stream may end before most of them,
+    /// and their reservations would mislead the next writer.
+    fn send_reservations(&self, changes: Vec<ReservationChange>, is_starting: bool) {
+        if !is_starting || self.network.get_feature_level() < FeatureLevel::LEVEL_4 {
             return;
         }
         for (segment_id, holder, is_reserved) in changes {

@@ -50,7 +50,7 @@ fn upload_that_changes_its_blob_fits_a_quota_for_one_file_and_leaves_no_pending_
 
 #[test]
 fn stream_that_changes_its_blob_sends_its_first_chunks_again() {
-    // A stream plans 16 segments. Their 96 copies on 56 peers often give one of them three chains.
+    // A stream plans 16 segments. With 64 copies on 32 peers, about half of the first blobs are replaced.
     let content = generate_content("stream", 100 * CHUNK_BYTES + 1);
-    put_until_blob_changes(&TestCluster::start(56), &content, &[], 100);
+    put_until_blob_changes(&start_cluster(64, 20..52), &content, &[], 60);
 }
