@@ -15,6 +15,30 @@ use crate::protocol::Limits;
 /// after it has become outdated, and a client learns of that within one.
 const MAX_OUTDATED_TIME: Duration = Duration::from_secs(90);
 
+/// Several round trips to the cache on a busy host.
+const RATE_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Counts the blocks that a consumer takes in one [`RATE_INTERVAL`].
+#[derive(Default)]
+pub(super) struct ConsumerRate {
+    /// The time and the consumed blocks at the start of the current interval.
+    start: (BootTime, u64),
+    previous_count: u64,
+}
+
+impl ConsumerRate {
+    /// Returns the count of the current interval, or that of the previous one if it is higher.
+    pub fn update_count(&mut self, now: BootTime, consumed_count: u64) -> u64 {
+        let (duration, count) = (now - self.start.0, consumed_count.saturating_sub(self.start.1));
+        if duration < RATE_INTERVAL {
+            return count.max(self.previous_count);
+        }
+        self.start = (now, consumed_count);
+        self.previous_count = (count as f64 * RATE_INTERVAL.div_duration_f64(duration)) as u64;
+        self.previous_count
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Demand {
     /// The first starts at the next block.
@@ -26,6 +50,7 @@ pub(super) struct Demand {
     pub limits: Limits,
     pub received_count: u64,
     pub consumed_count: u64,
+    pub consumer_rate: ConsumerRate,
     /// The stream was dropped.
     pub is_closed: bool,
     /// The number of times that the capability of `extents` was replaced.
@@ -164,6 +189,16 @@ impl Forwarded {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn rate_rises_within_an_interval_and_falls_after_it() {
+        let mut rate = ConsumerRate::default();
+        let samples = [(1000, 0), (1005, 100), (1020, 400), (1030, 416), (1100, 432), (9000, 448)];
+        let counts = samples.map(|(millis, consumed_count)| {
+            rate.update_count(BootTime::ZERO + Duration::from_millis(millis), consumed_count)
+        });
+        assert_eq!(counts, [0, 100, 400, 400, 8, 0]);
+    }
 
     #[test]
     fn blocks_in_transit_are_limited_to_the_slots() {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use heronfs_exchange::{
     BlockStream, DeliveredBlock, Extent, Locator, MAX_READ_AHEAD_BLOCKS, StreamEvent,
 };
-use heronfs_proto::{BlobId, Capability};
+use heronfs_proto::{BlobId, BootTime, Capability};
 use tokio::sync::{mpsc, watch};
 
 use super::SharedState;
@@ -18,7 +18,7 @@ use super::transfer::Transfer;
 /// trip. The consumers of a process share 32 MiB for that, which last 10 ms at 25 Gbit/s.
 const TOTAL_WINDOW_BLOCKS: u64 = 512;
 const MIN_WINDOW_BLOCKS: u64 = 2;
-/// A window grows from this by the consumed blocks, so a reader that stops early wastes little.
+/// A window has this many more than its consumer takes in 20 ms, so only a fast one keeps much.
 const INITIAL_WINDOW_BLOCKS: u64 = 128;
 /// A longer wait for the next block is a stall.
 const STALL_DURATION: Duration = Duration::from_millis(200);
@@ -133,11 +133,13 @@ impl CachedStream {
             Route::Cache { demand, .. } => {
                 let share =
                     TOTAL_WINDOW_BLOCKS / self.shared.consumer_count.load(Ordering::Relaxed);
-                (demand, share.clamp(MIN_WINDOW_BLOCKS, INITIAL_WINDOW_BLOCKS + consumed_count))
+                (demand, share.max(MIN_WINDOW_BLOCKS))
             }
         };
         demand.send_if_modified(|demand| {
             demand.consumed_count = consumed_count;
+            let recent_count = demand.consumer_rate.update_count(BootTime::now(), consumed_count);
+            let window = window.min(INITIAL_WINDOW_BLOCKS + recent_count);
             let limits = &mut demand.limits;
             let previous = *limits;
             limits.send_count =
