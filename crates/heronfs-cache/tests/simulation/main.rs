@@ -358,7 +358,10 @@ fn long_stream_passes_over_16_mib_in_each_round_trip() {
     let (read, started_at) = (scenario.describe_whole_read(blob), BootTime::now());
     let handle = scenario.cluster.start_read(Read { pass_count: 60, ..read });
     let ReadResult { origins, is_complete } = scenario.cluster.finish_read(handle);
-    assert!(is_complete && origins.iter().all(|origin| *origin == Origin::Cache));
+    assert!(is_complete);
+    // The kernel may evict pages, which the peer then fetches from the holders.
+    let is_direct = origins.iter().any(|origin| matches!(origin, Origin::Reader(_)));
+    assert!(!is_direct, "the client has left the socket, and has read the cache as another host");
     let step_count = (BootTime::now() - started_at).div_duration_f64(process::STEP) as usize;
     assert!(step_count < origins.len() / 256, "{} blocks took {step_count} steps", origins.len());
 }
