@@ -64,6 +64,8 @@ Batches move as a convoy, and tokio wakes one worker at a time. A thread for eac
 
 Slots are reused last in, first out, so a stream that waits for its link touches few. Those above 255 need a new reply, which a client of release 0.3.0 never gets, because its window is 128.
 
+The window first grew with the consumed bytes, so every slow job kept 32 MiB. It now follows the consumer's rate. On an overloaded machine that had 1.66 (1.55 to 1.94) against 1.88 (1.60 to 2.12), and the old code 0.93.
+
 ## The start
 
 The first 64 MiB took 93 ms. The stream's task planned all 256 chunks before it sent a block, at 110 µs each, of which a third woke the task that frees idle memory. The first 16 MiB then passed through the socket at 0.5 GB/s.
@@ -92,5 +94,8 @@ Neither gain was measured on the testbed.
 
 - **3 GB/s with the start.** 358 ms for 1 GiB leave no room for the 15 ms of the process and the fetch's own start. A direct `cat` to `/dev/null` has 2.7 (idle) to 3.3 (shared).
 - **CPU time.** The peer takes 1.25 and the client 0.55, against 1.0 for a direct read: a second hash of 0.17, two copies of 0.22, admission and wake-ups. Where cores are the limit, as for 4 jobs on unlimited links, the default path stays slower.
+  With the reader and its holders on 3 cores, `dd` gets 0.92 GB/s (before: 0.74), and 1.12 with `cache-size = 0` (before: 0.83).
+- **A new peer's first read.** At the real rates on the shared cores, which were overloaded, 6 reads had a p50 of 1.26 through the peer and 1.28 without it. But the first after each start of the peer had 1.33 to 1.67, and the second 1.18 to 1.20.
+  A cache of 32 MiB, which needs no new pages, changed nothing (1.44 against 1.46). The cause was not found.
 - **Admission** costs 0.6 to 1.0 for each admitted GB on this guest. A stream of 2.5 GB/s admits a fifth of its file.
 - **postbag** allocates for each hash and each nested struct, 0.06 for the headers of blocks. 1,200 sleeps for the allocator's lock remain for each GB.
