@@ -19,6 +19,8 @@ use crate::guard::get_header;
 const BATCH_BYTES: usize = 512 << 10;
 /// The transfer is ahead by up to this many batches, so that its pauses do not idle the hasher.
 const MAX_QUEUED_BATCHES: usize = 8;
+/// The hasher returns its thread to the pool after this many. It idles until it has another.
+const MAX_BATCHES_PER_TASK: usize = 64;
 const HEADER_PREFIX: &str = "x-amz-checksum-";
 
 /// The hashes of some content.
@@ -140,7 +142,7 @@ async fn hash_batches(
     let mut hashers = Box::new((Md5::new(), checksum_hasher));
     while let Some(first_batch) = batches.recv().await {
         let task = spawn_blocking(move || {
-            let queued = std::iter::from_fn(|| batches.try_recv().ok()).take(MAX_QUEUED_BATCHES);
+            let queued = std::iter::from_fn(|| batches.try_recv().ok()).take(MAX_BATCHES_PER_TASK);
             for data in first_batch.into_iter().chain(queued.flatten()) {
                 hashers.0.update(&data);
                 hashers.1.update(&data);
