@@ -23,7 +23,7 @@ use super::backlog_window::BacklogPermit;
 use super::chunk::{ChunkPermits, ChunkPosition};
 use super::chunk_buffer::ChunkBuffer;
 use super::chunk_sender::{ChunkSender, MIN_WINDOW_SHARE, join_task};
-use super::spool::{Spool, SpooledChunk};
+use super::spool::{MAX_CONCURRENT_SPOOL_WRITES, Spool, SpooledChunk};
 use crate::{Client, Error, Result};
 
 /// The backlog has at most what the link sends in this time, which bounds the wait at the end of the
@@ -34,7 +34,6 @@ const MAX_BACKLOG_DURATION: Duration = Duration::from_secs(24);
 const MIN_QUEUED_CHUNK_COUNT: usize = 3;
 const QUEUED_CHUNKS_PER_SEGMENT: usize = 2;
 const MAX_MEMORY_BACKLOG_COUNT: u32 = 8;
-const MAX_CONCURRENT_SPOOL_WRITES: usize = 3;
 
 enum ChunkData {
     /// With a share of the window, if that had room.

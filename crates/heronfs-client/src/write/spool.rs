@@ -1,5 +1,6 @@
 //! Temporary files for the chunks that an upload has read ahead, and for the bytes of an append.
 
+use std::collections::VecDeque;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
@@ -17,6 +18,8 @@ use super::chunk_buffer::ChunkBuffer;
 
 /// A file is freed when its last chunk has been read, usually before the kernel has written it.
 const FILE_BYTES: u64 = 64 << 20;
+/// A write locks its file, so consecutive chunks go to this many files in turn.
+pub(super) const MAX_CONCURRENT_SPOOL_WRITES: usize = 3;
 /// All spools of a client take at most one in this many of the bytes that would otherwise be free,
 /// and on tmpfs also of the memory of the host or the cgroup.
 const FREE_SPACE_DIVISOR: u64 = 8;
@@ -32,6 +35,8 @@ pub(super) struct Spool {
     has_failed_write: Arc<AtomicBool>,
     file: Weak<File>,
     file_bytes: u64,
+    /// The files of the next chunks, and their allocated bytes.
+    next_files: VecDeque<(Weak<File>, u64)>,
     /// [`FILE_BYTES`], or `RLIMIT_FSIZE`, beyond which a write would end the process with `SIGXFSZ`.
     max_file_bytes: u64,
 }
@@ -59,6 +64,7 @@ impl Spool {
             has_failed_write: Arc::default(),
             file: Weak::new(),
             file_bytes: 0,
+            next_files: vec![Default::default(); MAX_CONCURRENT_SPOOL_WRITES - 1].into(),
             max_file_bytes: getrlimit(Resource::Fsize).current.unwrap_or(u64::MAX).min(FILE_BYTES),
         }
     }
@@ -70,6 +76,8 @@ impl Spool {
             return None;
         }
         let max_offset = self.max_file_bytes.checked_sub(length as u64)?;
+        self.next_files.push_back((self.file.clone(), self.file_bytes));
+        (self.file, self.file_bytes) = self.next_files.pop_front()?;
         let file = self.file.upgrade().filter(|_| self.file_bytes <= max_offset);
         let file = file.or_else(|| self.create_file())?;
         let status = fstatfs(&file).ok()?;
@@ -215,6 +223,14 @@ mod tests {
         first.file.write_all_at(b"?", 0).unwrap();
         assert!(first.read_data(pool.take_buffer()).is_err());
         assert_eq!(second.read_data(pool.take_buffer()).unwrap().as_ref(), &b"other"[..]);
+    }
+
+    #[test]
+    fn concurrent_writes_have_different_files_and_later_ones_continue_them() {
+        let mut spool = create_spool();
+        let chunks = [(); 4].map(|()| spool.allocate_chunk(5, 100).unwrap());
+        assert_eq!(chunks.each_ref().map(|chunk| chunk.offset), [0, 0, 0, 5]);
+        assert!(Arc::ptr_eq(&chunks[0].file, &chunks[3].file));
     }
 
     #[test]
