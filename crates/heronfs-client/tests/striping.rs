@@ -98,3 +98,36 @@ async fn striped_upload_of_another_length_than_declared_fails() {
         assert!(format!("{error:?}").contains("nothing was stored"), "{error:?}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn striped_file_that_changes_or_shrinks_during_its_upload_is_refused() {
+    let cluster = EmbeddedCluster::start().await;
+    let (client, volume) = (cluster.create_client(), get_path().volume);
+    for length in [CONTENT_BYTES, 10 * CHUNK_BYTES] {
+        let file = tempfile::tempfile().unwrap();
+        file.set_len(CONTENT_BYTES as u64).unwrap();
+        file.set_modified(std::time::UNIX_EPOCH).unwrap();
+        let upload = client.start_upload(&volume, 0).finish_with_file(file.try_clone().unwrap());
+        let mut upload = std::pin::pin!(upload);
+        assert!(futures::poll!(&mut upload).is_pending());
+        file.set_len(length as u64).unwrap();
+        std::os::unix::fs::FileExt::write_all_at(&file, b"changed", 0).unwrap();
+        let error = upload.await.err().expect("the file has changed");
+        assert!(error.to_string().contains("changed while it was read"), "{error:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pipe_is_stored_whole_if_it_ends_within_or_after_a_chunk() {
+    let cluster = EmbeddedCluster::start().await;
+    let client = cluster.create_client();
+    for length in [4 * CHUNK_BYTES, 9 * CHUNK_BYTES, CONTENT_BYTES] {
+        let (content, (reader, mut writer)) = (generate_content(length), std::io::pipe().unwrap());
+        let input = content.clone();
+        std::thread::spawn(move || writer.write_all(&input));
+        let source = std::os::fd::OwnedFd::from(reader).into();
+        client.put_file(&get_path(), source, WriteOptions::default()).await.unwrap();
+        let file = client.open(&get_path(), OpenOptions::default()).await.unwrap();
+        assert!(read_all(&file).await == content, "{length} bytes");
+    }
+}

@@ -13,6 +13,7 @@ mod chunk_sender;
 mod commit;
 mod directory_reservation;
 mod exclusive_directories;
+mod input_reader;
 mod local_file;
 mod lookahead;
 mod name_reservation;
@@ -49,7 +50,7 @@ pub(crate) struct WriteState {
     spooled_bytes: Arc<AtomicU64>,
     backlog_window: backlog_window::BacklogWindow,
     restart_window: restart_buffer::RestartWindow,
-    chunk_buffers: BufferPool,
+    chunk_buffers: Arc<BufferPool>,
     spare_blobs: allocation::SpareBlobs,
     pub directory_reservations: directory_reservation::DirectoryReservations,
     exclusive_directories: exclusive_directories::ExclusiveDirectories,
@@ -64,7 +65,7 @@ impl WriteState {
             spooled_bytes: Arc::default(),
             backlog_window: Default::default(),
             restart_window: Default::default(),
-            chunk_buffers: BufferPool::default(),
+            chunk_buffers: Arc::default(),
             spare_blobs: allocation::SpareBlobs::default(),
             directory_reservations: Default::default(),
             exclusive_directories: Default::default(),

@@ -16,6 +16,7 @@ use tokio::task::spawn_blocking;
 use super::chunk::{ChunkPermits, ChunkPosition};
 use super::chunk_buffer::ChunkBuffer;
 use super::chunk_sender::{ChunkSender, MIN_WINDOW_SHARE, join_task};
+use super::input_reader::InputReader;
 use super::local_file::{has_changed, has_reliable_timestamps, hash_file, read_attributes};
 use super::lookahead::Lookahead;
 use super::{BackingFile, StoredContent};
@@ -29,7 +30,7 @@ const LOOKAHEAD_START_COUNT: u32 = 4;
 /// Content that is being stored. Nothing is visible before [`Client::commit`], and dropping the
 /// upload discards it.
 ///
-/// It buffers at most two chunks. All uploads of a client share a window for the chunks in flight,
+/// It buffers at most three chunks. All uploads of a client share a window for the chunks in flight,
 /// of 64 to 320 MiB by the rate of the link. Content of unknown length that arrives faster than it is
 /// sent waits in temporary files, of at most 4 GiB, so that it can use several chains at once.
 pub struct Upload {
@@ -140,7 +141,7 @@ impl Upload {
     }
 
     /// Appends the rest of `file`, which may be a pipe, and finishes. Unlike [`Self::write_from`],
-    /// it reads straight into the chunks, and only once the window has room for them.
+    /// it reads straight into the chunks, and at most three beyond the room in the window.
     ///
     /// It fails if a regular file changes meanwhile, because the content would mix two states.
     /// If its timestamps cannot prove the absence of a change, it is read twice.
@@ -222,6 +223,9 @@ impl Upload {
         }
         let mut remaining_bytes = file_bytes.unwrap_or(u64::MAX);
         loop {
+            if let Some(reader) = self.try_spawn_reader(file) {
+                return self.send_input(reader).await;
+            }
             let missing_bytes = self.count_missing_bytes();
             let expected_bytes = remaining_bytes.min(missing_bytes as u64) as usize;
             let permit = self.acquire_window(self.buffer.len() + expected_bytes).await?;
@@ -243,6 +247,29 @@ impl Upload {
             remaining_bytes = remaining_bytes.saturating_sub(missing_bytes as u64);
             if buffer.len() > 0 {
                 self.send_chunk(buffer, permit).await?;
+            }
+            if is_last {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Only parallel chains can be faster than reads that alternate with the task.
+    fn try_spawn_reader(&self, file: &Arc<File>) -> Option<InputReader> {
+        let is_parallel = matches!(self.order, ChunkOrder::Striped(_))
+            || matches!(self.stage, Stage::ReadingAhead(_));
+        let buffers = &self.client.write_state().chunk_buffers;
+        (is_parallel && self.buffer.len() == 0).then(|| {
+            InputReader::try_spawn(file.clone(), buffers.clone(), self.get_chunk_bytes())
+        })?
+    }
+
+    async fn send_input(&mut self, mut reader: InputReader) -> Result<()> {
+        loop {
+            self.buffer = reader.read_chunk().await.map_err(describe_input_error)?;
+            let is_last = self.count_missing_bytes() > 0;
+            if self.buffer.len() > 0 {
+                self.send_buffer().await?;
             }
             if is_last {
                 return Ok(());
