@@ -304,6 +304,23 @@ mod tests {
     }
 
     #[test]
+    fn link_that_needs_many_holders_keeps_a_shorter_queue() {
+        // The link carries 20 blocks in a millisecond, and queues all others of the window.
+        let get_queue_millis = |holder_seconds| {
+            let (mut window, mut now) = (Window::new(), BootTime::ZERO);
+            let block_time = Duration::from_micros(50);
+            window.holders.record_disk_time(holder_seconds);
+            for _ in 0..20_000 {
+                now += block_time;
+                let queue_delay = block_time * window.block_count() as u32;
+                window.record_block(now, queue_delay, queue_delay, Duration::ZERO, true);
+            }
+            (window.block_count() as f64 / 20.0).round()
+        };
+        assert_eq!([0.000_1, 0.001].map(get_queue_millis), [4.0, 2.0]);
+    }
+
+    #[test]
     fn refusal_widens_the_window_of_a_slow_link_for_a_while() {
         let list_windows = |block_micros| {
             let (mut window, mut now) = (Window::new(), BootTime::ZERO);

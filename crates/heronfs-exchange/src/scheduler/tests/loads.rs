@@ -154,3 +154,28 @@ fn stream_reads_deep_only_from_more_holders_than_its_window_keeps_busy() {
     };
     assert_eq!([3, 4].map(can_read_deep), [false, true]);
 }
+
+#[test]
+fn holder_sends_its_earliest_fetch_first_although_a_later_one_has_more_blocks() {
+    let mut scenario = Scenario::new(&[Behavior::Healthy]);
+    let (now, scheduler) = (scenario.get_time(), &mut scenario.scheduler);
+    scheduler.close_stream(scenario.stream_id);
+    scheduler.outputs.clear();
+    scheduler.blobs.clear();
+    let stream_id = scheduler.open_stream(256);
+    for chunk_indexes in [3..4, 0..3] {
+        let extent = Extent {
+            segment_id: SEGMENT_ID,
+            blob_length: CONTENT_BYTES as u64,
+            blocks: chunk_indexes.start as u32 * 64..chunk_indexes.end as u32 * 64,
+            chunk_hashes: scenario.trees[chunk_indexes].iter().map(ChunkTree::chunk_hash).collect(),
+            capability: Capability::default(),
+        };
+        scheduler.push_extent(now, stream_id, extent);
+    }
+    scheduler.advance_stream(now, stream_id, 0, MAX_READ_AHEAD_BLOCKS);
+    scenario.stream_id = stream_id;
+    scenario.run_steps(80);
+    let block_count = scenario.output.len() / BLOCK_BYTES;
+    assert!(block_count >= 64, "{block_count} of the first 80 blocks were in order");
+}
