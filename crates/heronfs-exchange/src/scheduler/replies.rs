@@ -87,7 +87,9 @@ impl Scheduler {
             self.window.holders.record_sample(seconds, self.window.is_link_full());
         }
         let backlog = self.window.get_block_time() * backlog.min(MAX_QUEUED_BLOCKS as u32);
-        source.record_backlog(backlog, queue_delay);
+        // On a fast link the delay is mostly this reader's, and one late block would idle its holder.
+        let is_local_delay = source.is_holder() && self.window.is_fast();
+        source.record_backlog(backlog, if is_local_delay { Duration::ZERO } else { queue_delay });
         let transit_time = source.get_transit_time(request.sent_at, requested_at_micros);
         self.window.record_block(
             now,

@@ -179,3 +179,18 @@ fn holder_sends_its_earliest_fetch_first_although_a_later_one_has_more_blocks() 
     let block_count = scenario.output.len() / BLOCK_BYTES;
     assert!(block_count >= 64, "{block_count} of the first 80 blocks were in order");
 }
+
+#[test]
+fn queueing_delay_adds_to_the_cost_of_a_holder_unless_the_link_is_fast() {
+    let has_added_cost = |holder_seconds| {
+        let mut scenario = Scenario::new(&[Behavior::Healthy]);
+        scenario.scheduler.set_link_capacity(32_000_000);
+        scenario.scheduler.window.holders.record_disk_time(holder_seconds);
+        scenario.run_steps(40);
+        let (now, source) = (scenario.get_time(), scenario.scheduler.sources.values().next());
+        let source = source.expect("the holder is connected");
+        let request_cost = source.estimate_cost(now, 0.0) / (source.requests.len() + 1) as f64;
+        request_cost > 2.0 * source.estimate_latency_seconds(now)
+    };
+    assert_eq!([0.002, 0.02].map(has_added_cost), [true, false]);
+}
