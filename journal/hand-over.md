@@ -16,7 +16,8 @@ All figures are measured: 1 GiB by `cat` from 6 or 8 holders on tmpfs, medians o
 | Shared: 4 jobs on quarters of the file | 2.05 (2.8) | | 2.61 (2.3); **`cache-size = 0` has 3.64** (1.35) |
 | Idle: `real_rates`, seed 1, p50; slowest | 1.41; 1.87 | 1.25; 1.64 | |
 
-The two `real_rates` runs are separate, and may have had different processors. In a quieter minute the shared cores reached 2.8 to `/dev/null` and 3.0 into `dd`, with 3.6 after the first 64 MiB.
+The two `real_rates` runs are separate, and may have had different processors. The shared cores' results follow the machine's load: the final code had 1.66 to `/dev/null` in the busiest minute (the old code 0.93),
+and **3.63 (1.45)** in the quietest, with 11 runs of 3.1 to 3.8. The old code was not run in that minute; its best median was 2.15. Into `dd`, medians were 2.2 to 3.0.
 
 ## What capped the stream
 
@@ -64,7 +65,8 @@ Batches move as a convoy, and tokio wakes one worker at a time. A thread for eac
 
 Slots are reused last in, first out, so a stream that waits for its link touches few. Those above 255 need a new reply, which a client of release 0.3.0 never gets, because its window is 128.
 
-The window first grew with the consumed bytes, so every slow job kept 32 MiB. It now follows the consumer's rate. On an overloaded machine that had 1.66 (1.55 to 1.94) against 1.88 (1.60 to 2.12), and the old code 0.93.
+The window first grew with the consumed bytes, so every slow job kept 32 MiB. It now follows the consumer's rate. On an overloaded machine that had 1.66 (1.55 to 1.94) against 1.88 (1.60 to 2.12), and in 11 runs of a quiet minute 3.63 against 3.72; into `dd`, 2.19 against 2.35.
+Each difference is within the runs' range, but all three are losses.
 
 ## The start
 
@@ -92,7 +94,8 @@ Neither gain was measured on the testbed.
 
 ## What stands in the way
 
-- **3 GB/s with the start.** 358 ms for 1 GiB leave no room for the 15 ms of the process and the fetch's own start. A direct `cat` to `/dev/null` has 2.7 (idle) to 3.3 (shared).
+- **3 GB/s on slower cores.** A direct `cat` to `/dev/null` has only 2.7 on the idle machine, whose cores take 1.5 times as long for each byte. On a Zen 3 with 2.6 stolen cores, a cold `cat` before the 32 MiB of slots had 2.1 to 2.4.
+- **The peer's memory.** On unlimited links its peak had medians of 220 to 600 MiB, against 190 to 400 before. The shared memory is up to 32 MiB of that; the rest is probably a deeper read-ahead, and buffers that stay between reads. `cat` has 100 MiB.
 - **CPU time.** The peer takes 1.25 and the client 0.55, against 1.0 for a direct read: a second hash of 0.17, two copies of 0.22, admission and wake-ups. Where cores are the limit, as for 4 jobs on unlimited links, the default path stays slower.
   With the reader and its holders on 3 cores, `dd` gets 0.92 GB/s (before: 0.74), and 1.12 with `cache-size = 0` (before: 0.83).
 - **A new peer's first read.** At the real rates on the shared cores, which were overloaded, 6 reads had a p50 of 1.26 through the peer and 1.28 without it. But the first after each start of the peer had 1.33 to 1.67, and the second 1.18 to 1.20.
