@@ -93,7 +93,16 @@ These include the changes to the peer's hand-over and the scheduler.
 
 Two other series at the real rates, beside more builds, had medians of 1,074 and 1,118 ms.
 
-**3 GB/s is missed.** The peer supplies 2.2. Beyond that, the reader's own thread is the limit: its `read` of pages that are all cached takes 0.26 to 0.33, because FUSE has no large folios.
+| `testbed/benchmark-cpu --file-mib 1024 --runs 3`, GB/s; peak MiB of the peer and the mount | before | d1a7776f, with a longer hand-over window |
+|---|---|---|
+| `cold_mount` | 1.75 (1.74 to 1.92); 420 | 2.64 (2.58 to 2.76); **545** |
+| `cold_mount_128k` | 2.09 (1.70 to 2.12); 345 | 2.28 (1.76 to 2.94); 327 |
+| `cached_mount` | 3.00 (2.66 to 3.26); 376 | 3.14 (2.91 to 3.17); 328 |
+| `cold_cat` | 1.67 (1.55 to 1.75); 219 | 2.62 (2.56 to 3.45); 225 |
+
+The first row's memory was not traced.
+
+**3 GB/s is missed.** The peer supplies 2.6, as `cat` shows. Beyond that, the reader's own thread is the limit: its `read` of pages that are all cached takes 0.26 to 0.33, because FUSE has no large folios.
 Only direct I/O avoids that, and it [lost data](page-cache.md). The whole mount takes 1.5: 0.3 in the reader, 0.5 in the loaders, 0.3 for the replies and 0.45 for the copy, the hash and the cipher.
 
 A mount without a peer was not changed. It had 1.2 to 2.1 GB/s where `cat` had 3.5, and its new process touches 330 MiB, against 25.
