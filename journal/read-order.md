@@ -53,7 +53,14 @@ The holder's order was not measured alone.
 
 These rows still count the queueing delay; without it the first has 1.059 and 1.123, and the last 1.060 and 1.100. The holder's order, with the shorter queue, took the p50 of scattered copies from 1.070 to 1.047. The simulator had not shown the problem, because its consumer had 4 times the link's rate.
 
-**The full `real_rates`,** with default settings on an idle 32-vCPU AMD EPYC guest, seed 1. The readers' peers took the variants in turn, so all met the same shutdown. Rereads got 8% of the bytes from the host's cache.
+| reduced, 8 reads each, in turn; 22891aa2 against 1f4db7f3, which also has the new [hand-over](hand-over.md) | p50 | slowest | lag, MiB | disk bytes per byte |
+|---|---|---|---|---|
+| `cache-size = 0`, beside an idle cache | 1.52, 1.08 | 2.24, 1.22 | 439, 88 | 1.25, 1.04 |
+| Through a peer that has just started | 1.15, 1.09 | 1.72, 1.25 | 294, 120 | 1.17, 1.04 |
+
+With 4 or 5 holders in each segment the p50 was 1.07. With 3 or 4, and only 12 holders for the whole file, it was 1.19, against 1.30 before.
+
+**The full `real_rates`,** with default settings on an idle 32-vCPU AMD EPYC guest, seed 1. The readers' peers took the variants in turn, so all met the same shutdown. The hosts' caches supplied 8% of the bytes, and reads without such bytes had about 1.1.
 
 | variant | reads | p50 | p90 | slowest |
 |---|---|---|---|---|
