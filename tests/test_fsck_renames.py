@@ -52,3 +52,23 @@ def test_move_across_the_listing_hides_and_repeats_no_file(cluster, tree, retent
     cluster.run("mv", f"{tree}/39/directory", f"{tree}/38")
     totals = json.loads(lines[-1])
     assert (exit_code, totals["file_count"]) == (0, DIRECTORY_COUNT * FILES_PER_DIRECTORY)
+
+
+def test_rename_of_a_new_directory_adds_only_the_older_entries_in_it(cluster, tree):
+    """A listing of each such directory would never end beside jobs that publish their results."""
+    cluster.run("volume", "retention", "data", "1h")
+    cluster.run("mv", f"{tree}/38", f"{tree}/39/directory")
+    moves = {"39/directory": "directory", "39/999": "file"}
+    with cluster.start("fsck", tree, "--all", "--json") as process:
+        lines = [process.stdout.readline() for _ in range(FILES_PER_DIRECTORY)]
+        cluster.run("cp", f"{tree}/00/0", f"{tree}/temporary/new")
+        for source, name in moves.items():
+            cluster.run("mv", f"{tree}/{source}", f"{tree}/temporary/{name}")
+        cluster.run("mv", f"{tree}/temporary", f"{tree}/result")
+        lines += process.stdout.readlines()
+        exit_code = process.wait(TIMEOUT_S)
+    cluster.run("mv", f"{tree}/result/directory", f"{tree}/38")
+    cluster.run("mv", f"{tree}/result/file", f"{tree}/39/999")
+    cluster.run("rm", "-r", f"{tree}/result")
+    totals = json.loads(lines[-1])
+    assert (exit_code, totals["file_count"]) == (0, DIRECTORY_COUNT * FILES_PER_DIRECTORY)

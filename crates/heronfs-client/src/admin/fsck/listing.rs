@@ -10,7 +10,9 @@ use futures::channel::mpsc;
 use futures::stream::BoxStream;
 use futures::{SinkExt, Stream, StreamExt, TryStreamExt, stream};
 use heronfs_proto::CHUNKS_PER_SEGMENT;
-use heronfs_proto::index::{Entry, IndexError, ListedEntry, NodeId, Query, Reply, UnixTime};
+use heronfs_proto::index::{
+    Entry, IndexError, ListedEntry, NodeId, Query, RenameRecord, Reply, UnixTime,
+};
 use heronfs_proto::path::{Name, RemotePath, VolumePath};
 
 use crate::error::expect_reply;
@@ -157,6 +159,9 @@ impl Client {
     ) -> Result<()> {
         let volume = &root.volume;
         let mut start = self.get_volume_info(volume).await?;
+        let start_time = start.changed;
+        // An older entry in a directory that was created since has a rename of its own.
+        let is_new = |it: &RenameRecord| start_time < it.created && it.created <= it.time;
         let (mut directory_ids, mut listed_ids) = (vec![root_id], BTreeSet::new());
         for round in 0..MAX_LISTING_ROUNDS {
             for node_id in std::mem::take(&mut directory_ids) {
@@ -174,7 +179,10 @@ impl Client {
             }
             let renames = self.list_renames(volume, UnixTime(start.changed.0 - 1)).await?;
             let renames = renames.iter().filter(|it| it.sequence >= start.sequence);
-            let renames = renames.filter(|it| it.is_directory || !listed_ids.contains(&it.node_id));
+            let renames = renames.filter(|it| match it.is_directory {
+                true => !is_new(it),
+                false => !listed_ids.contains(&it.node_id),
+            });
             let node_ids = BTreeSet::from_iter(renames.map(|it| it.node_id));
             for entry in self.find_entries_below(volume, root_id, Vec::from_iter(node_ids)).await? {
                 if entry.entry.is_directory() {
