@@ -3,6 +3,7 @@
 import shutil
 import subprocess
 from contextlib import suppress
+from pathlib import Path
 
 import pytest
 
@@ -79,6 +80,31 @@ def test_move_to_the_same_path_on_another_mount_keeps_the_file(
     arguments = arguments.format(directory.path, second_directory, link=tmp_path / "link")
     assert subprocess.run(["mv", *arguments.split()], cwd=directory.path, check=False).returncode
     assert directory.read_remote("file") == b"content"
+
+
+@pytest.mark.parametrize("is_directory", [False, True])
+def test_move_onto_itself_keeps_an_entry_whose_name_resembles_an_option(
+    directory, second_directory, is_directory
+):
+    (Path.mkdir if is_directory else Path.touch)(directory / "-entry")
+    argv = ["mv", "--", "-entry", second_directory]
+    assert subprocess.run(argv, cwd=directory.path, check=False).returncode
+    assert directory.has_remote("-entry")
+
+
+def test_move_from_the_root_of_a_subdirectory_mount_distinguishes_a_copy(
+    cluster, directory, prefix, tmp_path
+):
+    mount_point = tmp_path / "mount"
+    with cluster.start_mount(mount_point, "--subdir", f"/data/{prefix}"):
+        (mount_point / "file").write_bytes(b"content")
+        assert subprocess.run(["mv", mount_point / "file", directory.path], check=False).returncode
+        assert directory.read_remote("file") == b"content"
+        (directory / "other").mkdir()
+        subprocess.run(["cp", "-p", mount_point / "file", directory / "other"], check=True)
+        subprocess.run(["mv", mount_point / "file", directory / "other"], check=True)
+    assert not directory.has_remote("file")
+    assert directory.read_remote("other/file") == b"content"
 
 
 def test_move_to_another_mount_replaces_an_equal_file_elsewhere(directory, second_directory):

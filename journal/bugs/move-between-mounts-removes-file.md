@@ -13,3 +13,13 @@
 - **Not fixed:** other programs, such as `shutil.move`, which copy the file onto itself and then remove the source. Nor a `mv` that the daemon cannot see, or whose source it cannot read.
 - **Cost:** one more read of `/proc` for each `unlink`. A `mv` onto an equal file is also refused if it is in another cluster with the same volume name and directory number.
 - **Tests:** `test_move_to_the_same_path_on_another_mount_keeps_the_file` failed in its 9 cases. `test_copy_and_removal_between_mounts_keep_the_file` is the expected failure.
+
+## Independent test
+
+A model ran 17 kinds of `mv` between three mounts. Moves onto equal copies, into other volumes and in opposite directions at once succeeded.
+
+- **Still removed, and now refused:** a file that a `--subdir` mount had created in its root, because that mount has numbers of its own for both, so `ctime` now decides there; an empty directory,
+  after which `mv` exited 0; and a source after `--` whose name starts with `-`. `test_move_from_the_root_of_a_subdirectory_mount_distinguishes_a_copy` and
+  `test_move_onto_itself_keeps_an_entry_whose_name_resembles_an_option` failed before. `rmdir` now also reads `/proc` once.
+- **Cost** (measured, on loopback): each `unlink` of a `mv` read all of its arguments. With 50,000 of them, 300 files took 2.8 s instead of 1.4 s. The daemon now reads them only if the host has a
+  second mount of heronfs; there, the cost remains.

@@ -23,12 +23,15 @@ pub(crate) struct MoveSource {
     pub parent_number: u64,
     pub size: u64,
     pub modified: UnixTime,
+    pub changed: UnixTime,
 }
 
 /// Returns the sources among the `arguments` of `mv`, which exclude its own name.
 fn select_sources<'a>(arguments: &[&'a [u8]]) -> Vec<&'a Path> {
+    let mut groups = arguments.splitn(2, |it| *it == b"--");
     let (options, mut operands): (Vec<&[u8]>, _) =
-        arguments.iter().partition(|it| it.starts_with(b"-"));
+        groups.next().into_iter().flatten().partition(|it| it.starts_with(b"-"));
+    operands.extend(groups.flatten());
     let names_target =
         |it: &&[u8]| it.starts_with(b"--t") || !it.starts_with(b"--") && it.contains(&b't');
     if !options.iter().any(names_target) {
@@ -66,13 +69,19 @@ fn read_metadata(path: &Path) -> Option<fs::Metadata> {
 }
 
 /// Returns the sources with the last name `name` that are on a mount of heronfs other than `own_device`.
-/// `command_line` and `working_directory` are those of `mv`. It blocks on the other mounts.
+/// `read_invocation` returns the command line and the working directory of `mv`. It blocks on the other mounts.
 pub(crate) fn list_move_sources(
-    (command_line, working_directory): (&[u8], &Path),
+    read_invocation: impl FnOnce() -> Option<(Vec<u8>, PathBuf)>,
     name: &OsStr,
     own_device: (u32, u32),
 ) -> Vec<MoveSource> {
     let mounts = list_heronfs_mounts();
+    // A command line can have megabytes, and `mv` removes a file for each argument.
+    let has_other_mount = mounts.iter().any(|(_, device)| *device != own_device);
+    let Some((command_line, working_directory)) = has_other_mount.then(read_invocation).flatten()
+    else {
+        return Vec::new();
+    };
     let mount_points = Vec::from_iter(mounts.iter().map(|(path, _)| path.as_path()));
     let describe_source = |source: &Path| {
         let parent = working_directory.join(source.parent()?);
@@ -87,6 +96,7 @@ pub(crate) fn list_move_sources(
             parent_number: read_metadata(&parent)?.ino(),
             size: file.len(),
             modified: file.modified().ok()?.into(),
+            changed: UnixTime(file.ctime().checked_mul(1_000_000_000)? + file.ctime_nsec()),
         })
     };
     let arguments = command_line.split(|&byte| byte == 0).skip(1).filter(|it| !it.is_empty());

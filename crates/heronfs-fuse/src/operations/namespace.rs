@@ -14,7 +14,7 @@ use super::{FileSystem, RequestedName};
 use crate::errno::{Result, translate_error};
 use crate::inode::{Inode, LockedInode};
 use crate::inode_state::{CommitTrigger, DraftKind};
-use crate::inode_table::{Location, derive_inode_number};
+use crate::inode_table::{Location, ROOT_INODE, derive_inode_number};
 use crate::move_sources::list_move_sources;
 use crate::replies::InodeAttributes;
 
@@ -73,12 +73,15 @@ impl FileSystem {
             .await)
     }
 
-    /// Returns whether the caller is a `mv` whose source is the file at `location` itself, on another mount.
+    /// Returns whether the caller is a `mv` whose source is the entry at `location` itself, on another mount.
     async fn is_source_of_move(&self, name: &RequestedName, location: &Location) -> Option<bool> {
-        let (command_line, directory) = self.processes.find_move_command(name.thread_id)?;
+        let (processes, thread_id) = (self.processes, name.thread_id);
+        if !processes.is_move_command(thread_id) {
+            return Some(false);
+        }
         let (device, file_name) = (self.unmount_watch.get()?.device_number()?, name.name.clone());
         let list_sources =
-            move || list_move_sources((&command_line, &directory), &file_name, device);
+            move || list_move_sources(|| processes.read_invocation(thread_id), &file_name, device);
         let task = tokio::task::spawn_blocking(list_sources);
         let sources = tokio::time::timeout(self.client.timeout(), task).await.ok()?.ok()?;
         let inode = self.lock_inodes().find_by_name(location)?;
@@ -87,21 +90,25 @@ impl FileSystem {
             derive_inode_number(&it.volume, it.lock_state().entry().node_state().append_base)
         });
         let state = inode.lock_state();
-        // A mount has other numbers for its root and for the entries that it has created.
+        // A mount has other numbers for its root and for the files that it has created. If both apply, only
+        // `ctime` distinguishes the file from a copy.
         Some(sources.iter().any(|it| {
-            (it.inode_number == inode_number || it.parent_number == parent_number)
-                && (it.size, it.modified) == (state.get_length(), state.get_modification_time())
+            let is_same_node = it.inode_number == inode_number
+                || it.parent_number == parent_number
+                || it.parent_number == ROOT_INODE && it.changed == state.get_change_time();
+            let has_same_size = state.entry().is_directory() || it.size == state.get_length();
+            is_same_node && has_same_size && it.modified == state.get_modification_time()
         }))
     }
 
     pub(crate) async fn remove_entry(&self, name: RequestedName, mode: RemoveMode) -> Result<()> {
         let (location, path) = &self.resolve_mutable_name(&name)?;
+        if Box::pin(self.is_source_of_move(&name, location)).await == Some(true) {
+            tracing::warn!(name = location.name, "refusing a move of an entry onto itself");
+            return Err(Errno::EINVAL);
+        }
         // A directory that can be removed contains no lock file.
         if mode != RemoveMode::EmptyDirectory {
-            if Box::pin(self.is_source_of_move(&name, location)).await == Some(true) {
-                tracing::warn!(name = location.name, "refusing a move of a file onto itself");
-                return Err(Errno::EINVAL);
-            }
             self.commit_holders_files(location, BootTime::now()).await?;
         }
         // Another client may have stored the name of a new file too, so the index is always asked.

@@ -96,9 +96,12 @@ impl ProcessTable {
         self.read_status(thread_id).is_some_and(|status| find_field(&status, "Name:") == Some(name))
     }
 
-    /// Returns the command line and the working directory of `thread_id`, if it is `mv`.
-    pub(crate) fn find_move_command(self, thread_id: u32) -> Option<(Vec<u8>, PathBuf)> {
-        self.read_file(thread_id, "comm").filter(|name| name.trim_end() == "mv")?;
+    pub(crate) fn is_move_command(self, thread_id: u32) -> bool {
+        self.read_file(thread_id, "comm").is_some_and(|name| name.trim_end() == "mv")
+    }
+
+    /// Returns the command line and the working directory of `thread_id`.
+    pub(crate) fn read_invocation(self, thread_id: u32) -> Option<(Vec<u8>, PathBuf)> {
         let command_line = fs::read(self.build_path(thread_id, "cmdline")?).ok()?;
         let directory = fs::read_link(self.build_path(thread_id, "cwd")?);
         Some((command_line, directory.unwrap_or_else(|_| "/".into())))
