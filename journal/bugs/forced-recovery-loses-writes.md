@@ -16,3 +16,15 @@
 - **Tests:** `returning_voters_keep_the_writes_that_a_forced_recovery_lost_until_they_are_discarded`, `returning_voters_keep_nothing_if_a_forced_recovery_lost_no_write`, and with real processes
   `write_that_a_forced_recovery_has_lost_returns_with_the_superseded_index`. `forced_recovery_keeps_a_write_that_only_its_missing_voters_have` is the expected failure. [A
   partition](forced-recovery-leaves-two-indexes.md) has its own.
+
+## Independent test
+
+A model ran 3 to 18 peers as separate processes.
+
+- **Found:** [`retire` allowed the wipe of a superseded index](retire-ignores-superseded-index.md). The documented way back failed with over 9 index peers: voters that got `SIGTERM` passed
+  their seats on, and the import was refused. The manual now stops every index peer.
+- **Held:** the lost write came back after kills, pauses, a partition with writes on both sides, a kill of all peers, a downgrade and upgrade of the keeping peers, and with peers of 0.3.0 on either side.
+  The states outlasted 12 kills during the voters' return. A recovery without a loss and a re-created volume gave no warning.
+- **False warnings** follow a recovery that a peer of 0.3.0 has led, since it sends no ancestry. `--confirm` ends them.
+- **Rolling upgrade:** 7 peers went from 0.3.0 to this release, back, forward and through `upgrade finalize`, twice. Clients of both releases made about 1,900 requests in each run, and a mount
+  about 370 appends. No request failed, and no acknowledged write was lost.

@@ -93,7 +93,7 @@ impl Client {
             let progress = expect_reply!(response, Response::Retire(progress) => progress)?;
             report_progress(progress);
             if progress.chunk_count == 0 && progress.group_count == 0 {
-                return Ok(());
+                return self.check_superseded_logs(peer).await;
             }
             // The only request for the progress also starts the retirement again.
             if !is_retiring(self.poll_peer(peer, Request::GetStatus).await?)? {
@@ -149,6 +149,21 @@ impl Client {
                 return Err(Error::Unavailable(cause));
             }
             tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Fails if `peer` keeps a superseded index, which can have the only keys of acknowledged writes.
+    async fn check_superseded_logs(&self, peer: Target) -> Result<()> {
+        let response = self.poll_peer(peer, Request::GetStatus).await?;
+        match expect_reply!(response, Response::Status(status) => status.superseded_logs.len())? {
+            0 => Ok(()),
+            count => Err(Error::Unavailable(format!(
+                "the peer at {} still keeps {count} superseded indexes with writes that a forced \
+                 recovery may have lost; save them with `heronfs volume export VOLUME FILE \
+                 --superseded` if you need them, run `heronfs volume recover VOLUME --confirm`, and \
+                 repeat the command",
+                peer.address
+            ))),
         }
     }
 

@@ -388,22 +388,39 @@ fn wait_for_superseded_indexes(cluster: &TestCluster, peer_count: usize) {
     });
 }
 
+/// Leaves `/data/lost` only in the superseded indexes of the last 3 of 5 peers.
+fn lose_write_in_forced_recovery(cluster: &mut TestCluster, content: &[u8]) {
+    wait_for_current_voters(cluster);
+    cluster.kill_peers(&[0, 1]);
+    cluster.put("/data/lost", content);
+    cluster.kill_peers(&[2, 3, 4]);
+    cluster.restart_peers(&[0, 1]).unwrap();
+    cluster.run(&["volume", "recover", "data", "--force"]).expect_success();
+    cluster.restart_peers(&[2, 3, 4]).unwrap();
+    wait_for_current_voters(cluster);
+    assert_eq!(cluster.list_paths("/data"), [""; 0]);
+    wait_for_superseded_indexes(cluster, 3);
+}
+
+#[test]
+fn retirement_is_incomplete_while_the_peer_keeps_a_superseded_index() {
+    let mut cluster = TestCluster::start(5);
+    lose_write_in_forced_recovery(&mut cluster, b"lost");
+    let address = cluster.peers()[4].address().to_string();
+    let finished = cluster.run(&["retire", &address]);
+    finished.expect_failure(4, "still keeps 1 superseded indexes");
+    cluster.run(&["volume", "recover", "data", "--confirm"]).expect_success();
+    wait_for_superseded_indexes(&cluster, 0);
+    cluster.run(&["retire", &address]).expect_success();
+}
+
 #[test]
 fn write_that_a_forced_recovery_has_lost_returns_with_the_superseded_index() {
     let mut cluster = TestCluster::start(5);
     let (recipient, content) = (create_key(&cluster, "key"), generate_content("lost", CHUNK_BYTES));
     let export_arguments = ["volume", "export", "data", "lost.age", &recipient, "--superseded"];
     cluster.run(&export_arguments).expect_failure(2, "no live peer keeps a superseded index");
-    wait_for_current_voters(&cluster);
-    cluster.kill_peers(&[0, 1]);
-    cluster.put("/data/lost", &content);
-    cluster.kill_peers(&[2, 3, 4]);
-    cluster.restart_peers(&[0, 1]).unwrap();
-    cluster.run(&["volume", "recover", "data", "--force"]).expect_success();
-    cluster.restart_peers(&[2, 3, 4]).unwrap();
-    wait_for_current_voters(&cluster);
-    assert_eq!(cluster.list_paths("/data"), [""; 0]);
-    wait_for_superseded_indexes(&cluster, 3);
+    lose_write_in_forced_recovery(&mut cluster, &content);
     cluster.run(&export_arguments).expect_success();
 
     // These are the steps of the manual.
