@@ -6,6 +6,8 @@ import pytest
 
 from local_cluster import TIMEOUT_S
 
+# The tests change its retention.
+VOLUME = "fsck-renames"
 DIRECTORY_COUNT = 40
 FILES_PER_DIRECTORY = 1000
 
@@ -18,8 +20,9 @@ def tree(cluster, tmp_path_factory):
         directory.mkdir()
         for index in range(FILES_PER_DIRECTORY):
             (directory / str(index)).touch()
-    cluster.run("put", "-r", source, "/data/fsck-renames")
-    return "/data/fsck-renames"
+    cluster.run("volume", "create", VOLUME)
+    cluster.run("put", "-r", source, f"/{VOLUME}/tree")
+    return f"/{VOLUME}/tree"
 
 
 @pytest.mark.parametrize("suffix", ["", "/38"], ids=["root", "subdirectory"])
@@ -38,7 +41,7 @@ def test_rename_during_fsck_hides_no_file(cluster, tree, suffix):
 
 @pytest.mark.parametrize("retention", ["1h", "0s"])
 def test_move_across_the_listing_hides_and_repeats_no_file(cluster, tree, retention):
-    cluster.run("volume", "retention", "data", retention)
+    cluster.run("volume", "retention", VOLUME, retention)
     cluster.run("mv", f"{tree}/38", f"{tree}/39/directory")
     moves = {"39/directory": "00/directory", "39/999": "00/file", "00/0": "37/file"}
     with cluster.start("fsck", tree, "--all", "--json") as process:
@@ -56,7 +59,7 @@ def test_move_across_the_listing_hides_and_repeats_no_file(cluster, tree, retent
 
 def test_rename_of_a_new_directory_adds_only_the_older_entries_in_it(cluster, tree):
     """A listing of each such directory would never end beside jobs that publish their results."""
-    cluster.run("volume", "retention", "data", "1h")
+    cluster.run("volume", "retention", VOLUME, "1h")
     cluster.run("mv", f"{tree}/38", f"{tree}/39/directory")
     moves = {"39/directory": "directory", "39/999": "file"}
     with cluster.start("fsck", tree, "--all", "--json") as process:

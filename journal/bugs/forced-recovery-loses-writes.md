@@ -28,3 +28,5 @@ A model ran 3 to 18 peers as separate processes.
 - **False warnings** follow a recovery that a peer of 0.3.0 has led, since it sends no ancestry. `--confirm` ends them.
 - **Rolling upgrade:** 7 peers went from 0.3.0 to this release, back, forward and through `upgrade finalize`, twice. Clients of both releases made about 1,900 requests in each run, and a mount
   about 370 appends. No request failed, and no acknowledged write was lost.
+- **One failure of the real-process test** came from `volume voters`, which found no peer. It did not repeat in 20 runs under load or after 24 restarts. By reading, a peer that has
+  just started can answer the lookup before any voter has registered with it. The test's wait now repeats the command after that error, within the same timeout.

@@ -54,7 +54,12 @@ fn destroy_indexes(cluster: &TestCluster, indexes: &[usize]) {
 
 fn wait_for_current_voters(cluster: &TestCluster) {
     wait_until(|| {
-        let voters = cluster.run(&["volume", "voters", "data", "--json"]).expect_json_lines();
+        let finished = cluster.run(&["volume", "voters", "data", "--json"]);
+        // A peer that has just started can answer a lookup before the voters have registered with it.
+        if finished.get_stderr().contains("no reachable peer stores the index") {
+            return Err(finished.get_stderr());
+        }
+        let voters = finished.expect_json_lines();
         let current_voters = voters.iter().filter(|it| {
             (it["state"] == "leader" || it["state"] == "follower")
                 && it["applied_index"] == voters[0]["last_index"]
