@@ -16,6 +16,7 @@ use heronfs_proto::{BootTime, ClusterParameters, SegmentId};
 use heronfs_routing::{Group, IndexCall, Lookup, Router, RoutingError};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::runtime::Handle;
+use tokio_util::task::task_tracker::TaskTrackerToken;
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
 use crate::error::expect_reply;
@@ -393,5 +394,10 @@ impl Client {
     /// Runs `cleanup` in the background. This works on any thread.
     pub(crate) fn spawn_cleanup(&self, cleanup: impl Future<Output = ()> + Send + 'static) {
         self.shared.cleanup_tasks.spawn_on(cleanup, &self.shared.runtime);
+    }
+
+    /// Returns a token that counts as a running cleanup until it is dropped.
+    pub(crate) fn create_cleanup_token(&self) -> TaskTrackerToken {
+        self.shared.cleanup_tasks.token()
     }
 }

@@ -145,6 +145,39 @@ async fn dropped_content_is_abandoned_and_founding_is_not_repeated() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn close_abandons_the_blob_of_an_upload_that_was_just_dropped() {
+    let cluster = EmbeddedCluster::start().await;
+    let (observer, volume) = (cluster.create_client(), "data".parse().unwrap());
+    let count_pending =
+        async || observer.get_volume_info(&volume).await.unwrap().usage.pending_upload_count;
+    let drop_upload_and_close = async |pending_count| {
+        let client = cluster.create_client();
+        // An upload of this length takes no spare blob, whose release `close` would wait for.
+        let mut upload = client.start_upload(&volume, 16 << 20);
+        upload.write(&vec![0; 1 << 20]).await.unwrap();
+        while count_pending().await == pending_count {}
+        // This reply follows that of the allocation.
+        client.get_volume_info(&volume).await.unwrap();
+        drop(upload);
+        client.close().await;
+    };
+    // `close` has a short timeout, which a loaded machine can exceed in some attempts.
+    for _ in 0..20 {
+        let pending_count = count_pending().await;
+        // The runtime ends after `close`, as in a process that exits.
+        let run_client = || {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+            runtime.unwrap().block_on(drop_upload_and_close(pending_count));
+        };
+        tokio::task::block_in_place(|| std::thread::scope(|scope| drop(scope.spawn(run_client))));
+        if count_pending().await == pending_count {
+            return;
+        }
+    }
+    panic!("each dropped upload stayed pending");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn splice_reuses_a_base_only_if_its_copies_are_confirmed() {
     let cluster = EmbeddedCluster::start().await;
     let (client, path) = (cluster.create_client(), parse_path("/data/file"));

@@ -11,6 +11,7 @@ use heronfs_proto::path::Name;
 use heronfs_proto::{BlobId, BootTime, FeatureLevel};
 use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
+use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use crate::error::expect_reply;
 use crate::sequence::{Allocation, QUOTA_CHECK_BYTES, SPARE_LIFETIME, VolumeSpares};
@@ -176,15 +177,19 @@ impl Client {
 pub(super) struct PendingBlob {
     client: Client,
     blob_ids: Vec<BlobId>,
+    /// Makes [`Client::close`] wait for the drop, which follows the abort of an upload's task with a delay.
+    cleanup_token: Option<TaskTrackerToken>,
 }
 
 impl PendingBlob {
     pub(super) fn new(client: Client, blob_id: BlobId) -> Self {
-        Self { client, blob_ids: vec![blob_id] }
+        let mut blob = Self::new_empty(client);
+        blob.blob_ids.push(blob_id);
+        blob
     }
 
     pub(super) fn new_empty(client: Client) -> Self {
-        Self { client, blob_ids: Vec::new() }
+        Self { cleanup_token: Some(client.create_cleanup_token()), client, blob_ids: Vec::new() }
     }
 
     /// Adds the candidates of a choice, until [`Self::select_blob`].
@@ -195,12 +200,13 @@ impl PendingBlob {
     /// Abandons all blobs except `blob_id`, with one request.
     pub(super) fn select_blob(&mut self, blob_id: BlobId) {
         let blob_ids = self.blob_ids.extract_if(.., |id| *id != blob_id).collect();
-        drop(Self { client: self.client.clone(), blob_ids });
+        drop(Self { client: self.client.clone(), blob_ids, cleanup_token: None });
     }
 
     /// Keeps the blob, which is committed or may be.
     pub(super) fn disarm(&mut self) {
         self.blob_ids.clear();
+        self.cleanup_token = None;
     }
 }
 
