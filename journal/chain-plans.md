@@ -101,3 +101,15 @@ At these slow rates a stream's last segments opened after 30 s, because its back
 - **TCP.** With at most two chains on every holder, *T* is 1.9 to 2.4. A holder would have to divide its downlink evenly, which needs backpressure.
 - **Two chains on a holder.** Fewer need a free choice of each segment's swarm, or more than 6 holders for a segment.
 - Segments beyond the first 16 choose their holders one at a time, in swarms that nobody chose. So does a stream that takes over 3 s for its first segment, or has stored 16 chunks by then.
+
+## Independent test
+
+A model that had not written the change ran peers and clients as separate processes on one loaded machine. It found no loss and no wrong answer.
+
+| Test | Result |
+|---|---|
+| 60 peers with chunks of 64 KiB; pipes, files, a mount, S3 `PUT` and multipart, and a client of 0.3.0; 33 kills, pauses and cuts of two peers or the leader | 116 writes, 50 changes of blob, none failed. Each file was read back at once, and the last 24 with two more peers killed. |
+| The same with every second peer on 0.3.0, and 22 faults | 123 writes, 60 changes, none failed |
+| 40 streams in the cluster of `stream_that_changes_its_blob_sends_its_first_chunks_again`, under a quota of their size and one chunk | 30 changed their blob, and none left a pending upload. The test itself passed 13 of 13 runs. |
+| The index leader killed or paused when a stream logs its change, 10 times | Each ended within 1.1 s, without a pending upload |
+| 5 streams of 70 chunks of 2 MiB; two peers killed at the plan | 2 planned and changed their blob; all were read back |

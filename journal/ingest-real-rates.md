@@ -93,3 +93,14 @@ Moving a pipe's pages to a private pipe with `splice` would let both copies over
 - **A pipe** delivered 0.7 GB/s on B and 1.3 on C. Its last segment opens only when the input has reached it, and then needs 2.2 s.
 - **One S3 `PUT`** ran at 0.35 to 0.48 GB/s. Its MD5 is serial, and probably the cause; it was not profiled.
 - **The mount's** `write` is synchronous. On A the caller took 1.0 core-s/GB and the session thread 0.75, in turn, which permits 0.57 GB/s. Copies are most of both.
+
+## Independent test
+
+A model that had not written the changes ran peers and clients as separate processes. It found one old bug, [a reservation that outlasts a failed `put`](bugs/failed-put-keeps-its-quota-reservation.md).
+
+- **Direct writes** held on loop devices with ext4 (also `data=journal`), ext2, XFS and btrfs (also compressed), with chunks of 2 or 4 MiB and lengths around multiples of 1,280 KiB.
+  An image that was copied just after an acknowledgement had every chunk whole (ext2 after `e2fsck`). Kills during a write and a full disk left no corrupt chunk. An injected `EINVAL` took the buffered path.
+- **exFAT through FUSE** works as a storage directory. Its device got 4.3 to 5.8 MiB for each chunk of 4 MiB, against 3.9 to 4.0 before, in 3 runs each.
+  It has no holes, so the first write, of the file's end, probably fills the rest with zeros. ZFS and the kernel's exFAT were not available.
+- **Gossip:** 12 reads just after the commit of a pausing stream, with two holders killed, took at most 0.14 s, also by a client of 0.3.0.
+- **Inputs:** wrong lengths, a reset socket, signals, and files that shrink, grow or are overwritten stored nothing. A stalled pipe, a small or full spool, and limits on file size and descriptors gave the right content.

@@ -31,3 +31,9 @@ The open of each file had moved to the blocking pool, because it may write the f
 | The peers' core-seconds | 11.2 | 13.7 | 13.0 |
 
 The last column includes other changes to the write path. The peers' extra 16% were not profiled.
+
+## Independent test
+
+A model that had not written the change removed or truncated every copy of 26 among 1,500 small files, in 4 rounds, of which 2 also deleted 200 other files meanwhile.
+`check` named exactly those 26 in both of its rounds, and `put -r` restored them in all 4.
+A copy with one flipped bit in its content counts as live until a read or the scrub finds it, as before the batches: the holders compare stored hashes.

@@ -11,3 +11,5 @@
 - **Result,** in 2 runs each: 27 and 28 s at 128 kbit/s; 37 s at 64 kbit/s, against 77 s in 0.3.0; and 41 and 45 s at 256 kbit/s, against 41 s.
 - **Cost:** the next chunk for a reset holder needs a new connection. Below about 200 kbit/s the first two heads are still bypassed, as lossy ones would be, which takes 6 s and leaves that chunk's last two copies to replica control.
 - **Tests:** `connection_to_a_head_that_receives_no_block_is_reset`, `only_the_first_stream_of_a_hop_begins_in_a_write_without_blocks`, `part_of_a_block_that_takes_seconds_counts_as_progress`.
+- **Independent test,** 300 kB at 128 kbit/s by 4 writers of each version: 27 to 28 s, against 37 to 43 s for a client of 0.3.0, and 34 s with holders of 0.3.0.
+  With a chunk size of 64 KiB it took 57 to 62 s, against 35 to 37 s and once over 80 s for that client, and 102 s in one run with mixed holders. That was not traced.
