@@ -102,3 +102,15 @@ Neither gain was measured on the testbed.
   A cache of 32 MiB, which needs no new pages, changed nothing (1.44 against 1.46). The cause was not found.
 - **Admission** costs 0.6 to 1.0 for each admitted GB on this guest. A stream of 2.5 GB/s admits a fifth of its file.
 - **postbag** allocates for each hash and each nested struct, 0.06 for the headers of blocks. 1,200 sleeps for the allocator's lock remain for each GB.
+
+## Independent test
+
+A model that tested the reads ran 815 `cat`, `get` and S3 reads, four at a time, with clients of this release and of 0.3.0, also on 1 and 2 cores.
+Consumers stalled, or kept spliced pages until `cat` had exited. Meanwhile the host's peer was killed and paused, and its cache files were corrupted, truncated and removed.
+No read failed or returned a wrong byte. Without faults, each pair of a client and a peer of those releases stayed on the cache's socket, also for an unprivileged user and after a stall of 35 s.
+An idle peer returned to 7 MiB of anonymous memory within 10 s (4 MiB before the change).
+
+A faster stream is admitted less. At 10 Gbit/s on 12 busy cores, the cache kept all of a cold read of 450 MiB in 15 of 32 runs, and in 20 of 32 before the change.
+
+Through a mount, four processes made 1,387 scans of edited and partly evicted files, by `read`, `sendfile` and mappings, while one file was replaced and, in one of two runs,
+the peer and the watchdog were killed. Each scan returned one version that was current at its `open`, or `ESTALE`. The one defect is [a busy unmount](bugs/watchdog-keeps-mount-busy.md).

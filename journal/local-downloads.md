@@ -75,3 +75,9 @@ Two ways to speed up the page faults of a large `bytes` object failed. Over loop
 |---|---|
 | `MADV_HUGEPAGE`, with fresh pages from the guest's host | 0.4 to 0.5, and once 2.3 |
 | 4 threads that populate it ahead of the copy; with huge pages | 0.9 to 2.4; 1.3 to 2.0 |
+
+## Independent test
+
+A model that tested the reads found no defect. `get` of 128 MiB succeeded 80 times on a tmpfs of exactly that size, and 10 times in a cgroup of 170 MiB.
+With one page less it failed with `ENOSPC` and left no file. Of 120 Python downloads under a random timeout, the 33 that were cancelled kept the old file and left no
+allocated page. So did an exception in a callback, and a full file system kept the old file too.

@@ -83,3 +83,9 @@ With 4 or 5 holders in each segment the p50 was 1.07. With 3 or 4, and only 12 h
 - **A chunk takes one holder 35 ms at least,** so 10 to 20 are in progress and the lag is 40 to 50 MiB, and 100 at its peaks. A consumer near the link's rate pays for the peak: about 60 ms in the full run. Shorter loads would cost seeks.
 - **The testbed reorders packets.** Several CPUs dequeue its shaper, and 1% to 3% of the link carries retransmissions that DSACK reports as unnecessary.
 - **The holders' CPU time** is 3 core-seconds per GB here. The profile is flat, and the kernel's emulation of the links has its largest entries. Longer requests save up to 9%, but took the simulation with deep queues from 1.061 to 1.082.
+
+## Independent test
+
+A model that tested the reads compared `cat` before and after these changes on 8 peers behind `htb`, twice each: a link of 1.5 Mbit/s, one of 20 Mbit/s with a short queue,
+five holders at 500 kbit/s, uplinks of 20 Mbit/s, two paused holders, and four readers beside a paused holder. Every read was right, and the times and the bytes on the wire
+differed by under 10%. No link had an added delay.

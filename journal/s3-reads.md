@@ -71,3 +71,8 @@ A range of 30 kB takes 1.8 to 2.3 ms with Python's `http.client`, as in 0.3.0. A
 ## Not changed
 
 An endpoint without a peer had 1.12 GB/s in its first read. A third of its CPU time went to the first touch of its block cache, for which this guest's host must supply pages.
+
+## Independent test
+
+A model that tested the reads found no defect. Over HTTP and HTTPS, clients on the same host got whole responses after stalls of 70 and 130 s, at 3 kB/s for 100 s,
+and with receive buffers from 4 KiB. Series of 200 short ranges took about as long as before the change.

@@ -1,5 +1,6 @@
 """Expected failures for known issues that need a mount of their own."""
 
+import ctypes
 import errno
 import os
 import subprocess
@@ -158,3 +159,24 @@ def test_paused_mount_blocks_no_creation_in_the_directory_that_it_fills(cluster,
                 result = run_local_call("mkdir", tmp_path / "second/data" / prefix / name / "other")
             assert result in (None, "EIO")
             check_equal(result, None)
+
+
+@expect_failure(reason="the watchdog has a descriptor of the file while it lists the holes")
+@pytest.mark.skipif(os.geteuid() != 0, reason="umount2 needs root")
+def test_mount_is_not_busy_after_a_read_of_a_partly_cached_file(cluster, prefix, tmp_path):
+    """The first `MNT_EXPIRE` after an access fails with `EAGAIN` where an unmount would succeed."""
+    libc, mnt_expire = ctypes.CDLL(None, use_errno=True), 4
+    path = tmp_path / "mount/data" / prefix
+    cluster.run("put", "-", f"/data/{prefix}", input=os.urandom(16 * MIB))
+    with cluster.start_mount(tmp_path / "mount"):
+        for attempt in range(1000):
+            with path.open("rb", buffering=0) as file:
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_RANDOM)
+                file.read(8 * MIB)
+                os.posix_fadvise(file.fileno(), 5 * MIB, 4096, os.POSIX_FADV_DONTNEED)
+            with path.open("rb", buffering=0) as file:
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_RANDOM)
+                os.pread(file.fileno(), 1, 5 * MIB)
+            time.sleep((attempt % 20) ** 2 * 20e-6)
+            assert libc.umount2(bytes(tmp_path / "mount"), mnt_expire) == -1
+            check_equal(errno.errorcode[ctypes.get_errno()], "EAGAIN")
