@@ -188,3 +188,69 @@ the trailers within the 3 s that it allowed.
 1. What is the median slowdown of 32 concurrent writers now? The third run had 3.7, where the model predicted 2.5.
 2. Does the fix of unequal shares on a mount hold with 300 jobs?
 3. Do the scheduler's changes for the [real rates](real-rates.md) and the bug fixes of 0.4.0 keep the p99 at full size, without a failed read?
+
+The set-up is that of the third run's first load, at d17682a1 without link-time optimization. The lone jobs were not repeated. The hypervisor stole 6% of the readers' CPU time, as then. Plain TCP had 1.000, 1.003 at p90, and 1.22 on the worst VM.
+
+### Ingest
+
+32 writers stored the 96 files in 7.5 minutes, with **a median slowdown of 3.2** (5.6 at p90, 9.0 at worst), against 3.7 (6.4; 8.0). The target is 2.2, and the [model](chain-plans.md) predicted that.
+
+| files | count | median slowdown | median seconds |
+|---|---|---|---|
+| 1 to 1.5 GiB | 24 | 5.1 | 117 |
+| To 2.5 GiB | 28 | 3.7 | 128 |
+| To 3.3 GiB | 24 | 2.6 | 131 |
+| To 4 GiB | 20 | 2.3 | 141 |
+| The first 32, which start in the same second | 32 | 4.3 | 153 |
+| Those that start after 20 to 200 s | 29 | 2.5 | 125 |
+| The later ones | 35 | 3.0 | 122 |
+
+A file's time hardly depends on its size. One segment takes a holder's link 43 s, so the typical file lasts 3 of those, where the model and 500 real peers had 2.2. The simultaneous starts are the worst.
+Either some holder of most files still has three chains, or two chains share a link unevenly. The chains were not traced, so this run cannot tell.
+
+### Reads
+
+**None of the 529 reads failed,** and the 30 writes of the changing files violated no promise.
+
+| part of a read, over its limit | half had finished | 90% | 99% | the last |
+|---|---|---|---|---|
+| **The whole read** | 1.02 | 1.05 | **1.43** | 1.75 |
+| The 388 that overlap the shutdown | 1.03 | 1.06 | 1.61 | 1.75 |
+| Through `cat`, 317 first reads | 1.02 | 1.06 | 1.18 | 1.29 |
+| Through the mount, 166 first reads | 1.03 | 1.06 | 1.69 | 1.75 |
+| Rereads through either | | | | 1.07 |
+| First byte, in seconds | 0.32 | 0.93 | 1.6 | 2.4 |
+| Bytes 0% to 10% | 1.09 | 1.60 | 2.9 | 3.6 |
+| 10% to 50% | 1.05 | 1.29 | 1.58 | 2.0 |
+| 50% to 90% | 1.02 | 1.12 | 1.53 | 2.0 |
+| 90% to 100% | 0.82 | 1.05 | 1.27 | 1.9 |
+
+| mean use, and in brackets the host-seconds above 90% | before the shutdown | during | after |
+|---|---|---|---|
+| Readers receive | 98% (96%) | 98% (96%) | 98% (97%) |
+| Readers send | 64% (17%) | 60% (13%) | 51% (6%) |
+| Their disks read | 6% (1%) | 12% (2%) | 20% (4%) |
+| Their peers use one core | 75% (12%) | 74% (7%) | 74% (5%) |
+| Their VMs compute | 64% (0%) | 63% (1%) | 62% (1%) |
+| Remaining holders send | 8% (0%) | 12% (0%) | 16% (0%) |
+| Their disks read | 8% (0%) | 12% (1%) | 15% (1%) |
+
+A fetch spent 28% of its time receiving, 68% behind its host's other jobs, 4% waiting for its sources' uplinks, and under 0.1% for everything else. Other readers supplied 54% of the bytes, and 0.02% arrived twice.
+The largest daemon of a reader's host, with four jobs, had a peak of 1.9 GiB resident, shared memory included. The earlier runs did not record that.
+
+| stolen from the reader's VM during the read | reads | p50 | p99 | slowest | the third run's p99 |
+|---|---|---|---|---|---|
+| Under 10% | 472 | 1.02 | **1.08** | 1.11 | 1.16 |
+| 10% to 20% | 25 | 1.05 | 1.11 | 1.11 | 1.39 |
+| Over 20% | 32 | 1.09 | 1.75 | 1.75 | 1.47 |
+
+**Why the last were last: a slower machine.** The 6 slowest reads ran on one mount whose VM lost 51% to 60% of its CPU time, and the next 4 on a VM that lost 42% to 51%. Their links were not full.
+So the p99 of all reads is worse than the third run's 1.29, and that of the undisturbed VMs is within the target. This is again a correlation, and one run cannot exclude that the mount now suffers more on a starved host.
+The unequal shares are gone: no read on a VM that kept 80% of its time exceeded 1.11.
+
+**`fsck` of the 96 files had not ended after 40 s,** two minutes after the last return, and was stopped. So the copy counts after this run are unknown.
+
+### What stands in the way now
+
+1. **A reader's CPU time.** Its peer still takes 0.74 of a core for 61 MB/s received and 37 MB/s sent. The new hand-over removed a serial stage of fast streams, which these slow ones never met.
+2. **Concurrent ingest,** at three segment times for a file.
