@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 
 from local_cluster import BINARY, REPOSITORY, Cluster, pause_processes, start_cluster, wait_until
-from test_known_issues import check_equal
+from test_known_issues import check_equal, expect_failure
 from test_restore import get_time, read_tree, run_restore
 from write_level_3_archive import EXPORT_IDENTITY, EXPORT_RECIPIENT
 
@@ -233,6 +233,23 @@ def test_inspect_finds_a_corrupt_chunk_in_a_storage_directory(
             file.write(b"corrupt content")
     assert small_cluster.run("inspect", "--verify", storage_directory, check=False).returncode == 1
     check_equal(small_cluster.run("inspect", "--verify", data_directory, check=False).returncode, 1)
+
+
+@expect_failure(reason="holders report the stored hash of a chunk without reading it")
+def test_check_fails_if_every_copy_of_a_chunk_is_corrupt(small_cluster, tmp_path):
+    source = tmp_path / "source"
+    source.mkdir()
+    (source / "file").write_bytes(os.urandom(1 << 20))
+    small_cluster.run("put", "-r", source, "/data/tree")
+    for data_directory in small_cluster.directory.glob("peers/*/data"):
+        for chunk in list_records(small_cluster, "inspect", data_directory):
+            with open(chunk["file"], "r+b") as file:
+                file.write(b"corrupt content")
+    exit_code = small_cluster.run("check", source, "/data/tree", check=False).returncode
+    assert exit_code in (0, 4)
+    read = small_cluster.run("cat", "/data/tree/file", "--timeout=2s", check=False)
+    assert read.returncode == 4
+    check_equal(exit_code, 4)
 
 
 def test_scrub_fails_while_a_storage_directory_is_unreadable(
