@@ -245,7 +245,7 @@ def test_check_fails_if_every_copy_of_a_chunk_is_corrupt(small_cluster, tmp_path
         for chunk in list_records(small_cluster, "inspect", data_directory):
             with open(chunk["file"], "r+b") as file:
                 file.write(b"corrupt content")
-    exit_code = small_cluster.run("check", source, "/data/tree", check=False).returncode
+    exit_code = small_cluster.run("check", source, "heronfs:/data/tree", check=False).returncode
     assert exit_code in (0, 4)
     read = small_cluster.run("cat", "/data/tree/file", "--timeout=2s", check=False)
     assert read.returncode == 4
