@@ -7,7 +7,7 @@ use futures::stream::{self, Stream, TryStreamExt};
 use heronfs_proto::index::{
     Attributes, CommandId, Condition, Destination, Entry, IndexError, ListedEntry, ListedVersion,
     MAX_PAGE_LENGTH, Mutation, OpenFileCommit, Outcome, Page, Query, RemoveMode, RenameRecord,
-    Reply, RetiredEntry, UnixTime, VersionId, restrict_mode,
+    Reply, RetiredEntry, UnixTime, VersionId, WriteRestriction, restrict_mode,
 };
 use heronfs_proto::path::{Name, RemotePath, VolumePath};
 use heronfs_proto::{BootTime, FeatureLevel};
@@ -93,13 +93,43 @@ impl Client {
             _ => {
                 // The reply above has told the client the level.
                 if self.network().get_feature_level() >= FeatureLevel::LEVEL_3 {
-                    self.check_change(path).await?;
+                    self.check_conditional_change(path, condition).await?;
                 }
                 // From level 4 the index keeps the mode, also one that is set during the upload.
                 let needs_mode = self.network().get_feature_level() < FeatureLevel::LEVEL_4;
                 let mode = current.filter(|it| it.is_file() && needs_mode).map(|file| file.mode);
                 return Ok(Attributes { mode, ..Attributes::default() });
             }
+        }))
+    }
+
+    /// Follows a check of `condition`. A protected file that has appeared since fails that first.
+    async fn check_conditional_change(
+        &self,
+        path: &RemotePath,
+        condition: Condition,
+    ) -> Result<()> {
+        let error = match self.check_change(path).await {
+            Err(Error::Index(error)) => error,
+            result => return result,
+        };
+        let is_protected =
+            matches!(error.get_restriction(), Some(WriteRestriction::Protected { .. }));
+        Err(Error::from(match condition {
+            Condition::Absent if is_protected => IndexError::AlreadyExists(path.to_string()),
+            Condition::Version(expected) if is_protected => {
+                let actual = match self.stat(path).await {
+                    Err(Error::Index(IndexError::NotFound(_))) => None,
+                    result => Some(result?.version),
+                };
+                match actual == Some(expected) {
+                    true => error,
+                    false => {
+                        IndexError::VersionMismatch { path: path.to_string(), expected, actual }
+                    }
+                }
+            }
+            _ => error,
         }))
     }
 

@@ -15,7 +15,7 @@ use heronfs_client::{
     WriteOptions,
 };
 use heronfs_proto::hash_tree::hash_content;
-use heronfs_proto::index::{Mutation, NAME_LEASE_DURATION, RemoveMode};
+use heronfs_proto::index::{Mutation, NAME_LEASE_DURATION, Protection, RemoveMode};
 use support::EmbeddedCluster;
 
 fn parse_path(text: &str) -> RemotePath {
@@ -516,4 +516,29 @@ async fn reservation_of_a_removed_directory_fails() {
         }
     }
     panic!("the removed directory was reserved");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn exclusive_creation_that_loses_a_race_in_a_protected_directory_is_a_conflict() {
+    let cluster = EmbeddedCluster::start().await;
+    let (client, directory) = (cluster.create_client(), parse_path("/data/protected"));
+    client.create_directory(&directory, WriteOptions::default()).await.unwrap();
+    let protection = Protection { after: Duration::ZERO, until: None };
+    client.set_protection(&directory, Some(protection)).await.unwrap();
+    for index in 0..20 {
+        let path = parse_path(&format!("/data/protected/{index}"));
+        // Some of these are between their two queries when the file appears.
+        let checks = futures::future::join_all((0..4).map(async |_| {
+            loop {
+                if let Err(error) = client.check_destination(&path, Condition::Absent).await {
+                    return error.kind();
+                }
+            }
+        }));
+        let (kinds, result) =
+            tokio::join!(checks, client.put(&path, &b""[..], WriteOptions::default()));
+        result.unwrap();
+        let expected = client.check_destination(&path, Condition::Absent).await.unwrap_err().kind();
+        assert_eq!(kinds, [expected; 4]);
+    }
 }
